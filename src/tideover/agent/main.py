@@ -26,7 +26,7 @@ from tideover.agent.startup.registration import describe_job, register_job
 from tideover.agent.startup.restart import add_origin, import_origin
 from tideover.agent.startup.runs import join_run
 from tideover.agent.startup.store_identity import check_store_identity
-from tideover.agent.startup.upgrade import upgrade_job
+from tideover.agent.startup.upgrade import apply_upgrade, upgrade_job
 from tideover.agent.stdin import store_stdin
 from tideover.agent.supervisor_messages import AgentFailed
 from tideover.console import print_message
@@ -193,9 +193,10 @@ def _join_job(
             store = open_store(
                 settings.store_location, settings.job_name, settings.token, create=not is_supervised
             )
-            job = register_job(store, add_origin(proposed, settings, store), settings)
-            share_output(store, settings.output_umask)
             lease_seconds = settings.parameters.failure_timeout_seconds
+            upgraded = upgrade_job(store, proposed, settings, lease_seconds, _check_notice)
+            job = register_job(store, add_origin(upgraded, settings, store), settings)
+            share_output(store, settings.output_umask)
             step = import_origin(
                 settings, store, job, lease_seconds=lease_seconds, check_interruption=_check_notice
             )
@@ -207,7 +208,7 @@ def _join_job(
             )
             settings = replace(settings, has_piped_stdin=job.has_piped_stdin)
             if is_supervised:
-                return store, job, settings, outcome
+                return store, job, apply_upgrade(settings, job), outcome
             tail = CommitLog(store).read_tail()
             if tail is None:
                 raise CorruptDataError("the commit log was deleted while the agent was starting")
@@ -216,7 +217,6 @@ def _join_job(
                 settings = replace(settings, start_index=start_index)
             is_late = outcome is not None or tail.kind == "finish"
             if not is_late:
-                upgrade_job(store, settings.token)
                 check_store_identity(JobClient(store, settings.token), settings.store_location)
                 check_job_options(store, settings, _check_notice)
                 record_store_copy(store, job)
@@ -226,7 +226,7 @@ def _join_job(
                 f"{settings.node_id} starts: the job {settings.job_name!r} in "
                 f"{settings.store_location} {state}"
             )
-            return store, job, settings, outcome
+            return store, job, apply_upgrade(settings, job), outcome
         except StoreError as error:
             if not has_reported:
                 print_message(f"waiting for the store: {error}")

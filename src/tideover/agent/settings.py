@@ -6,6 +6,7 @@ import msgspec
 
 from tideover.agent.startup.program import Program
 from tideover.agent.startup.rank_environment import NATIVE_LEVEL
+from tideover.archive.migration.options import MigrationOptions
 from tideover.checks import Check
 from tideover.protocol.parameters import Parameters
 from tideover.protocol.records import ReductionOrder
@@ -66,6 +67,8 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
         may_bind: Ranks may be bound to cores.
         run_id: Agents with the same id share the `start_index` of the first of them.
         notify_command: The words of `--notify-command`, or none.
+        released_checkpoint_ids: Those from before an upgrade, which the job must not delete.
+        migration: Set under `tideover migrate`.
         resume_command: The command line that `tideover status` shows for a resume.
     """
 
@@ -83,6 +86,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     seed: str = ""
     imported_step: int = 0
     has_piped_stdin: bool = False
+    released_checkpoint_ids: tuple[str, ...] = ()
     reduction_order: ReductionOrder = "mpich"
     token: str
     node_id: str
@@ -108,6 +112,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     notify_command: tuple[str, ...] = ()
     notify_delay_seconds: float = 600.0
     resume_command: str = ""
+    migration: MigrationOptions | None = None
 
     @property
     def is_loopback(self) -> bool:

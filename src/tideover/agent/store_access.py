@@ -71,7 +71,8 @@ class StoreAccess:
         """Delete retired checkpoints and dead nodes' heartbeats. The next call mends a failure."""
 
         def delete() -> None:
-            self._checkpoints.delete_others(instruction.kept_ids, instruction.epoch)
+            kept_ids = (*instruction.kept_ids, *self._context.settings.released_checkpoint_ids)
+            self._checkpoints.delete_others(kept_ids, instruction.epoch)
             self._delete_stale_heartbeats()
 
         self._overwrite("garbage", delete)

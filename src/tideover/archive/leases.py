@@ -14,10 +14,15 @@ class Leases:
     """A task is taken over when its lease has not changed for `lease_seconds`."""
 
     def __init__(
-        self, store: Store, name: str, lease_seconds: float, check_interruption: Callable[[], None]
+        self,
+        store: Store,
+        name: str,
+        lease_seconds: float,
+        check_interruption: Callable[[], None],
+        directory: str = IMPORT_LEASE_DIRECTORY,
     ) -> None:
         self._store = store
-        self._prefix = f"{IMPORT_LEASE_DIRECTORY}/{name}"
+        self._directory, self._prefix = directory, f"{directory}/{name}"
         self._lease_seconds = lease_seconds
         self._check_interruption = check_interruption
 
@@ -53,7 +58,7 @@ class Leases:
 
     def delete_all(self) -> None:
         """Also delete the leases of earlier attempts, which imported other checkpoints."""
-        self._store.delete_prefix(IMPORT_LEASE_DIRECTORY)
+        self._store.delete_prefix(self._directory)
 
     def _get_key(self, task: int | str) -> str:
         return f"{self._prefix}/{task}"

@@ -18,6 +18,7 @@ from tideover.cli import (
     export,
     logs,
     metrics,
+    migrate,
     operations,
     plan,
     removed,
@@ -39,6 +40,7 @@ app = typer.Typer(
 app.command("demo")(demo.run_demo)
 app.command("run", context_settings=PROGRAM_CONTEXT)(run.run_program)
 app.command("agent", context_settings=PROGRAM_CONTEXT)(agent.start_agent)
+app.command("migrate", context_settings=PROGRAM_CONTEXT)(migrate.migrate_job)
 app.command("doctor")(doctor.diagnose_machine)
 app.command("status")(status.show_status)
 app.command("logs")(logs.show_logs)

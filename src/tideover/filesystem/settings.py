@@ -5,6 +5,8 @@ import msgspec
 # Shared by all groups and never published. An initial commit has the data to import in it.
 IMPORT_DIRECTORY = "/tideover/import"
 OUTPUT_DIRECTORY = "/tideover/output"
+# A migrated model's rank has its working directory `RANK` below this. All merge into `output/`.
+RANKS_DIRECTORY = f"{IMPORT_DIRECTORY}/ranks"
 
 
 class FileServerSettings(msgspec.Struct, frozen=True, kw_only=True):

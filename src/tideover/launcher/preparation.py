@@ -12,12 +12,13 @@ from tideover.agent.startup.registration import describe_job, register_job
 from tideover.agent.startup.restart import add_origin, import_origin
 from tideover.agent.startup.runs import is_run_id_used
 from tideover.agent.startup.upgrade import upgrade_job
+from tideover.archive.released.jobs import is_released_job
 from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.launcher.deletion import LAUNCHED_NODE_ID, discard_job, get_deletion_silence
 from tideover.launcher.job_lock import JobLock, JobRunningError, create_running_error, lock_job
 from tideover.launcher.settings import ClusterSettings
 from tideover.protocol.history import NodeKilled
-from tideover.protocol.records import FORMAT_VERSION, JobDescription, Outcome, Record
+from tideover.protocol.records import JobDescription, Outcome, Record
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog, JobDeletedError
 from tideover.store.event_log import iterate_events
@@ -46,6 +47,7 @@ def prepare_job(settings: ClusterSettings, lock: JobLock | None = None) -> tuple
         if previous is None and previous_log.read_job():
             raise create_running_error(node.store_location, node.job_name)
         discard_job(store, previous_log, lock)
+    proposed = upgrade_job(store, proposed, node, lease_seconds=0)
     job = register_job(store, proposed, node)
     if lock:
         lock.hold_lease(store)
@@ -70,9 +72,8 @@ def prepare_job(settings: ClusterSettings, lock: JobLock | None = None) -> tuple
         if tail.outcome is None:
             raise create_running_error(node.store_location, node.job_name)
     if tail.kind != "finish":
-        upgrade_job(store, node.token)
         record_store_copy(store, job)
-    elif tail.output and job.format_version == FORMAT_VERSION:
+    elif tail.output and not is_released_job(job):
         check_finished_output(store, node, job, tail.output.checkpoint_id)
     return store, tail
 

@@ -20,8 +20,11 @@ EXECUTABLE_KEY = "executable"
 IMAGE_KEY = "process images"
 FORMAT_VERSION = 3
 STORE_COMMIT_COUNT = 2
+# The epoch of an upgrade's checkpoint has at least this counter, which no other has.
+UPGRADE_COUNTER = 1 << 48
 
 ReductionOrder = Literal["mpich", "pairwise"]
+UpgradeKind = Literal["python", "images", "restart_files"]
 Level = Literal["memory", "store"]
 RecordKind = Literal[
     "job",
@@ -47,6 +50,26 @@ class Origin(msgspec.Struct, frozen=True):
     step: int | None = None  # None for the newest at the time of the import.
 
 
+class Upgrade(msgspec.Struct, frozen=True, kw_only=True):
+    """How a job of format 1 or 2 went on to this format.
+
+    Attributes:
+        source: The released checkpoint, which stays until `clean`. None if the job had none.
+        checkpoint_id: That of its conversion, which record `index` commits as the last action.
+        checks_variables: `source` has only `state`, so a change of another variable stops the job.
+        format_version: The job's before the upgrade, like `identity` and `cpu_features`.
+    """
+
+    kind: UpgradeKind
+    source: "EarlierCommit | None"
+    checkpoint_id: str
+    index: int
+    checks_variables: bool = False
+    format_version: int
+    identity: dict[str, str]
+    cpu_features: dict[str, str]
+
+
 class JobDescription(msgspec.Struct, frozen=True, kw_only=True):
     """What every node of a job must agree on."""
 
@@ -64,6 +87,7 @@ class JobDescription(msgspec.Struct, frozen=True, kw_only=True):
     stdin_digest: str | None = None  # Of an image model's `< FILE`. Earlier releases have None.
     reduction_order: ReductionOrder = "mpich"  # An earlier release's job gets it by its upgrade.
     has_piped_stdin: bool = False  # The store gets the standard input of rank 0 from a pipe.
+    upgrade: Upgrade | None = None
     is_deleted: bool = False  # Set before the first object is deleted.
 
     @property
@@ -190,8 +214,11 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     @property
     def is_import(self) -> bool:
-        """Whether this record commits the checkpoint of the job's `origin`."""
-        return self.kind == "commit" and self.index == 1 and self.leader is None
+        """Whether this record commits the checkpoint of the job's `origin` or `upgrade`."""
+        if self.kind != "commit" or self.checkpoint_id is None:
+            return False
+        is_upgrade = parse_epoch(self.checkpoint_id)[2] >= UPGRADE_COUNTER
+        return is_upgrade or (self.index == 1 and self.leader is None)
 
     @property
     def newest_commit(self) -> Commit | None:

@@ -106,6 +106,22 @@ def register_job(
         differences = compare_identities(job, proposed.identity, settings)
     else:
         differences = describe_differences(identity, proposed.identity)
+    check_equal_jobs(job, proposed, differences)
+    if settings and Check.SOFTWARE not in settings.ignored_checks and not settings.is_local_node:
+        check_software(store, job.job_id, settings.hidden_paths, bool(tail and is_correctable))
+    if tail and is_correctable:  # A correction need not change the identity.
+        logs = RankLogWriter(store, job.job_id)
+        logs.add(Marker(time.time(), f"{RERUN_MARKER_PREFIX}{tail.index}"))
+        logs.flush()
+        if identity != proposed.identity:
+            log.append(tail.with_identity(proposed.identity))
+            # Another node's record may have taken the slot.
+            return register_job(store, proposed, settings)
+    return job
+
+
+def check_equal_jobs(job: JobDescription, proposed: JobDescription, differences: list[str]) -> None:
+    """Raise `ConfigurationError` for `differences` of the programs, or another layout or CPU."""
     if job.group_count != proposed.group_count:
         differences.append(f"--nodes was {job.group_count} and is now {proposed.group_count}")
     if job.group_size != proposed.group_size:
@@ -124,17 +140,6 @@ def register_job(
             + f" {advice}"
         )
     _check_cpu_features(job.cpu_features, proposed.cpu_features)
-    if settings and Check.SOFTWARE not in settings.ignored_checks and not settings.is_local_node:
-        check_software(store, job.job_id, settings.hidden_paths, bool(tail and is_correctable))
-    if tail and is_correctable:  # A correction need not change the identity.
-        logs = RankLogWriter(store, job.job_id)
-        logs.add(Marker(time.time(), f"{RERUN_MARKER_PREFIX}{tail.index}"))
-        logs.flush()
-        if identity != proposed.identity:
-            log.append(tail.with_identity(proposed.identity))
-            # Another node's record may have taken the slot.
-            return register_job(store, proposed, settings)
-    return job
 
 
 def is_unstarted(log: CommitLog, tail: Record) -> bool:
@@ -146,8 +151,8 @@ def is_unstarted(log: CommitLog, tail: Record) -> bool:
 
 
 def _check_cpu_features(expected: dict[str, str], actual: dict[str, str]) -> None:
-    if RECIPROCAL_KEY not in expected:  # Format version 1 does not record it.
-        actual = {key: value for key, value in actual.items() if key != RECIPROCAL_KEY}
+    for name in {RECIPROCAL_KEY, INSTRUCTION_SET_KEY} - expected.keys():  # In earlier formats.
+        actual = {key: value for key, value in actual.items() if key != name}
     differences = describe_differences(expected, actual)
     if not differences:
         return

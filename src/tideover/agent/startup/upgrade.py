@@ -1,30 +1,221 @@
-"""Keeps the nodes of two releases from working on one job."""
+"""Resumes a job of format 1 or 2: decides on its upgrade, and on the command of its ranks."""
+
+import os
+import shlex
+import sys
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from tideover.admin.liveness import DELETION_SILENCE_SECONDS, is_job_running
-from tideover.errors import ConfigurationError
-from tideover.protocol.records import FORMAT_VERSION
-from tideover.store.base import Store
+from tideover.agent.files.settings import create_server_settings
+from tideover.agent.settings import NodeSettings
+from tideover.agent.startup.cpu_features import INSTRUCTION_SET_KEY
+from tideover.agent.startup.executable import resolve_libraries
+from tideover.agent.startup.input_comparison import compare_identities
+from tideover.agent.startup.registration import check_equal_jobs
+from tideover.archive.migration.converter import ConversionSettings
+from tideover.archive.migration.identity import describe_program
+from tideover.archive.migration.kinds import LAUNCHERS, get_converter_class
+from tideover.archive.migration.obstacles import ChangedInputError, ConversionError
+from tideover.archive.migration.upgrade import (
+    JobUpgrade,
+    find_source,
+    get_checkpoint_id,
+    get_released_job,
+    is_upgraded,
+    revert_upgrade,
+)
+from tideover.archive.released.checkpoint import ReleasedCheckpoint
+from tideover.archive.released.jobs import get_released_kind, is_released_job
+from tideover.checks import Check
+from tideover.console import print_message
+from tideover.errors import ConfigurationError, CorruptDataError
+from tideover.protocol.records import FORMAT_VERSION, EarlierCommit, JobDescription, Record, Upgrade
+from tideover.store.base import Store, refuse_rejected_requests
 from tideover.store.commit_log import CommitLog
 
 
-def upgrade_job(store: Store, token: str) -> None:
-    """Give a job the current format version, so that earlier releases refuse it from now on.
+class UpgradeRefusedError(ConfigurationError):
+    """Only an earlier release can continue the job. `reason` completes "the job ..."."""
+
+    def __init__(self, reason: str, settings: NodeSettings) -> None:
+        super().__init__(
+            f"the job {settings.job_name!r} is from an earlier release and {reason}; nothing was "
+            f"changed. Continue it with: {shlex.join(['tideover', 'migrate', *sys.argv[1:]])}"
+        )
+        self.reason = reason
+
+
+@refuse_rejected_requests()
+def upgrade_job(
+    store: Store,
+    proposed: JobDescription,
+    settings: NodeSettings,
+    lease_seconds: float,
+    check_interruption: Callable[[], None] = lambda: None,
+) -> JobDescription:
+    """Upgrade the job in `store` if it needs that. Return the description to register.
 
     Raises:
-        ConfigurationError: Nodes of an earlier release run the job. They would exit without a save.
+        ConfigurationError: The program is not the job's, or an earlier release runs the job.
+        UpgradeRefusedError: The job cannot go on exactly.
     """
     log = CommitLog(store)
-    if (job := log.read_job()) is None or job.format_version == FORMAT_VERSION:
+    while (tail := log.read_tail()) and (job := log.read_job()):
+        if not _needs_upgrade(log, job, tail, settings):
+            break
+        released = get_released_job(job, tail)
+        _check_program(released, proposed, settings)
+        if tail.kind == "finish":
+            return replace(proposed, identity=released.identity)
+        if not is_job_running(store, settings.token, DELETION_SILENCE_SECONDS):
+            upgrade = JobUpgrade(store, job.job_id, tail, lease_seconds, check_interruption)
+            try:
+                _run_upgrade(store, upgrade, job, tail, proposed, settings)
+            except ChangedInputError as error:
+                raise ConfigurationError(
+                    f"the job {settings.job_name!r} {error}; nothing was changed. Undo the change "
+                    "to resume it, or let its release decide: put `migrate --finish` before `run` "
+                    "or `agent`."
+                ) from error
+            except ConversionError as error:
+                raise UpgradeRefusedError(str(error), settings) from error
+        elif (log.read_tail(), log.read_job()) == (tail, job):
+            if settings.migration:
+                raise UpgradeRefusedError("is running in its earlier format", settings)
+            raise ConfigurationError(
+                f"the job runs under a tideover with format version {job.format_version}, and this "
+                f"one has version {FORMAT_VERSION}; nothing was changed. Use the job's release on "
+                "this node, or run `tideover stop` and resume with this release on every node."
+            )
+    return proposed
+
+
+def revert_job(store: Store, name: str, token: str | None) -> None:
+    """Undo any upgrade of the job `name`. Raise `ConfigurationError` if it is not released."""
+    log = CommitLog(store)
+    job, tail = log.read_job(), log.read_tail()
+    if job is None or tail is None or not (job.upgrade or is_released_job(job)):
+        raise ConfigurationError(f"the store holds no job of an earlier release named {name!r}")
+    if job.upgrade is None:
         return
-    is_running = is_job_running(store, token, DELETION_SILENCE_SECONDS)
-    if log.read_job() != job:
-        return  # Another node has upgraded it.
-    if is_running:
+    is_busy = tail.kind == "finish" or is_job_running(store, token, DELETION_SILENCE_SECONDS)
+    if not is_busy:
+        revert_upgrade(store)
+    elif not is_released_job(log.read_job() or job):  # Another node may have reverted it.
         raise ConfigurationError(
-            f"the job runs under a tideover with format version {job.format_version}, and this one "
-            f"has version {FORMAT_VERSION}; nothing was changed. Use the job's release on this "
-            "node, or run `tideover stop` and resume with this release on every node."
+            f"the upgraded job {name!r} is running or has finished; nothing was changed"
         )
-    log.replace_job(replace(job, format_version=FORMAT_VERSION))
+
+
+def apply_upgrade(settings: NodeSettings, job: JobDescription) -> NodeSettings:
+    """Return `settings` with what the upgrade of `job`, if any, has changed."""
+    upgrade, program = job.upgrade, settings.program
+    if upgrade is None or (upgrade.source is None and upgrade.kind != "python"):
+        return settings
+    command = (program.target,) * (upgrade.kind != "python") + program.arguments
+    return replace(
+        settings,
+        program=replace(
+            program,
+            target=sys.executable,
+            arguments=("-P", "-m", LAUNCHERS[upgrade.kind], *command),
+        ),
+        released_checkpoint_ids=(upgrade.source.checkpoint_id,) if upgrade.source else (),
+    )
+
+
+def create_conversion_settings(
+    settings: NodeSettings, job_id: str, checks_variables: bool = False
+) -> ConversionSettings:
+    """Return what a converter needs of the node's `settings`."""
+    program = settings.program
+    return ConversionSettings(
+        files=create_server_settings(settings, job_id, 0),
+        find_mpi_library=lambda: resolve_libraries(program.target, program.variables).get(
+            "libmpi.so.12"
+        ),
+        environment={**os.environ, **settings.program.variables},
+        input_paths=settings.input_files,
+        token=settings.token,
+        passed_variables=settings.program.passed_variables,
+        checks_variables=checks_variables,
+        migration=settings.migration,
+    )
+
+
+def _needs_upgrade(
+    log: CommitLog, job: JobDescription, tail: Record, settings: NodeSettings
+) -> bool:
+    """The ranks' check of variables is in their images, so only a new upgrade turns it off."""
+    if job.upgrade is None:
+        return is_released_job(job)
+    has_failed = tail.outcome is not None and tail.outcome.state == "failed"
+    is_accepted = has_failed and Check.UPGRADE in settings.ignored_checks
+    return not is_upgraded(log, job) or (job.upgrade.checks_variables and is_accepted)
+
+
+def _check_program(
+    released: JobDescription, proposed: JobDescription, settings: NodeSettings
+) -> None:
+    command = (settings.program.target, *settings.program.arguments)
+    known = proposed.identity | {
+        "CPU instruction sets": proposed.cpu_features.get(INSTRUCTION_SET_KEY, "")
+    }
+    identity = describe_program(released.identity, command, known)
+    if "process images" not in released.identity:
+        proposed = replace(proposed, stdin_digest=None)
+    check_equal_jobs(released, proposed, compare_identities(released, identity, settings))
+
+
+def _run_upgrade(
+    store: Store,
+    upgrade: JobUpgrade,
+    job: JobDescription,
+    tail: Record,
+    proposed: JobDescription,
+    settings: NodeSettings,
+) -> None:
+    log, released = CommitLog(store), get_released_job(job, tail)
+    kind, source = get_released_kind(released.identity), find_source(log, job, tail)
+    first_record = log.read(1) if job.origin else None
+    if job.origin and (not source or (first_record and source[0] in first_record.commits)):
+        raise ConversionError("has saved no step since its --restart-from")
+    converter, earlier, checks_variables = None, None, False
+    try:
+        if source:
+            commit, checkpoint = source[0], ReleasedCheckpoint(store, released, source[0])
+            earlier = EarlierCommit(commit.checkpoint_id, commit.step, source[1], 0.0)
+            checks_variables = (
+                kind == "python"
+                and Check.UPGRADE not in settings.ignored_checks
+                and not checkpoint.read_without_state(0).variables
+            )
+            conversion = create_conversion_settings(settings, job.job_id, checks_variables)
+            converter = get_converter_class(kind)(checkpoint, store, conversion)
+        description = Upgrade(
+            kind=kind,
+            source=earlier,
+            checkpoint_id=get_checkpoint_id(tail),
+            index=tail.index + 1 if source else 0,
+            checks_variables=checks_variables,
+            format_version=released.format_version,
+            identity=released.identity,
+            cpu_features=released.cpu_features,
+        )
+        upgraded = replace(
+            released,
+            format_version=FORMAT_VERSION,
+            identity=proposed.identity,
+            cpu_features=proposed.cpu_features,
+            log_names=(*dict.fromkeys((*job.log_names, *proposed.log_names)),),
+            reduction_order="pairwise" if kind == "python" else "mpich",
+            upgrade=description,
+        )
+        upgrade.run(upgraded, converter)
+    except CorruptDataError as error:
+        raise ConversionError(f"has a checkpoint that cannot be converted ({error})") from error
+    if is_upgraded(log, log.read_job() or job):
+        step = earlier.step if earlier else 0
+        print_message(f"upgraded the job to format version {FORMAT_VERSION} at step {step}")

@@ -97,7 +97,7 @@ class Evidence(EventIndex):
             for commit in (*record.commits, record.output)
             if commit is not None
         }
-        self.imported_ids = {record.checkpoint_id for record in records[:2] if record.is_import}
+        self.imported_ids = {record.checkpoint_id for record in records if record.is_import}
         self.hold_steps = {
             entry.checkpoint_id: entry.step for entry in self.select(Captured) if entry.is_hold
         }

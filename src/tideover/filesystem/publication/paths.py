@@ -6,7 +6,7 @@ import urllib.parse
 from collections.abc import Iterable, Set
 
 from tideover.errors import ProgramError
-from tideover.filesystem.settings import FileServerSettings
+from tideover.filesystem.settings import RANKS_DIRECTORY, FileServerSettings
 from tideover.store.keys import InvalidKeyError, validate_key
 
 # Holds, by absolute path, the files of further job directories, and those of the launch directory
@@ -37,12 +37,19 @@ def assign_output_paths(paths: Iterable[bytes], settings: FileServerSettings) ->
     """Return the absolute `paths` by their relative path, or raise `ProgramError` for a clash."""
     assigned: dict[str, bytes] = {}
     prefixes = tuple(os.fsencode(f"{path}/") for path in settings.unpublished_directories)
-    remaining = {path for path in paths if not path.startswith(prefixes)}
-    roots = (settings.output_directory, ""), (settings.shared_directories[0], "")
+    ranks_prefix = os.fsencode(f"{RANKS_DIRECTORY}/")
+    remaining = {
+        path for path in paths if path.startswith(ranks_prefix) or not path.startswith(prefixes)
+    }
+    roots = (
+        (RANKS_DIRECTORY, ""),
+        (settings.output_directory, ""),
+        (settings.shared_directories[0], ""),
+    )
     for root, directory in (*roots, ("/", f"{ABSOLUTE_DIRECTORY_NAME}/")):
         prefix = os.path.join(os.fsencode(root), b"")
         candidates = {
-            directory + _escape_path(path.removeprefix(prefix)): path
+            directory + _escape_path(_remove_root(path, prefix, root == RANKS_DIRECTORY)): path
             for path in sorted(remaining)
             if path.startswith(prefix)
         }
@@ -59,6 +66,10 @@ def assign_output_paths(paths: Iterable[bytes], settings: FileServerSettings) ->
             "another file or directory; rename it"
         )
     return assigned
+
+
+def _remove_root(path: bytes, prefix: bytes, has_rank: bool) -> bytes:
+    return path.removeprefix(prefix).split(b"/", has_rank)[-1]
 
 
 def _escape_path(path: bytes) -> str:

@@ -1,0 +1,151 @@
+"""Turns the pieces of a released checkpoint into the files of an initial commit."""
+
+import os
+import stat
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from tideover.archive.initial_commit import upload_bytes
+from tideover.archive.migration.obstacles import ChangedInputError
+from tideover.archive.migration.options import MigrationOptions
+from tideover.archive.migration.output_files import iterate_files, merge_files, store_chunks
+from tideover.archive.released.checkpoint import ReleasedCheckpoint, get_state_index
+from tideover.archive.released.file_record import (
+    Fingerprint,
+    decode_file_record,
+    decode_variable_digests,
+    list_changed_variables,
+)
+from tideover.archive.released.manifest import OutputSection
+from tideover.archive.released.piece import PieceReader
+from tideover.filesystem.initial_tables import InitialFile
+from tideover.filesystem.publication.manifests import map_in_threads
+from tideover.filesystem.settings import IMPORT_DIRECTORY, FileServerSettings
+from tideover.protocol.records import EXECUTABLE_KEY
+from tideover.store.base import Bytes, Store
+from tideover.store.checkpoints import Pace
+
+
+@dataclass(frozen=True, kw_only=True)
+class ConversionSettings:
+    """What the resuming command says.
+
+    Attributes:
+        environment: That of the ranks, with its credentials.
+        find_mpi_library: Returns the `libmpi.so.12` that the executable links, if any.
+        checks_variables: As in `Upgrade`.
+    """
+
+    files: FileServerSettings
+    environment: Mapping[str, str]
+    input_paths: Sequence[str] = ()
+    find_mpi_library: Callable[[], Path | None] = lambda: None
+    token: str = ""
+    passed_variables: Sequence[str] = ()
+    checks_variables: bool = False
+    migration: MigrationOptions | None = None
+
+
+class RankResult(msgspec.Struct, frozen=True):
+    """`state_index` is the result of `get_state_index`, for a compiled model."""
+
+    files: list[InitialFile]
+    partial_line: bytes
+    state_index: bytes
+
+
+class Converter:
+    """Subclasses add what one kind of job needs. A method may raise `ConversionError`."""
+
+    def __init__(
+        self, checkpoint: ReleasedCheckpoint, store: Store, settings: ConversionSettings
+    ) -> None:
+        self.checkpoint, self.store, self.settings = checkpoint, store, settings
+        self._checked_inputs: set[tuple[bytes, Fingerprint]] = set()
+
+    def check_job(self, pace: Pace = lambda byte_count: None) -> None:
+        """Refuse what `convert_rank` or `combine_ranks` would, with no write and no large read."""
+
+        def check_rank(rank: int) -> RankResult:
+            pace(0)
+            piece = self.checkpoint.read_without_state(rank)
+            self.check_piece(piece)
+            self._check_inputs(piece)
+            return self._create_result(piece, [])
+
+        self.check_ranks(map_in_threads(check_rank, range(self.checkpoint.rank_count)))
+
+    def convert_rank(self, rank: int, pace: Pace) -> RankResult:
+        """Make the chunks of the rank's files durable. `pace` is called before each transfer."""
+        piece = self.checkpoint.read_piece(rank, pace)
+        self.check_piece(piece)
+        store_chunks(self.checkpoint.store, self.store, OutputSection(piece.output), pace)
+        return self._create_result(piece, list(self.iterate_rank_files(piece, pace)))
+
+    def combine_ranks(self, results: Sequence[RankResult]) -> list[InitialFile]:
+        """Return all files, given each rank's result."""
+        return merge_files(file for result in results for file in result.files)
+
+    def get_output_root(self, rank: int) -> str:
+        """Return the directory that gets the output files of `rank`."""
+        return self.settings.files.output_directory
+
+    def iterate_output(self, piece: PieceReader) -> Iterator[InitialFile]:
+        """Yield the output files of `piece`."""
+        root = self.get_output_root(piece.header.label.rank)
+        return iterate_files(OutputSection(piece.output).manifest, root)
+
+    def check_piece(self, piece: PieceReader) -> None:
+        """Of `piece.state`, only the index may be defined."""
+
+    def check_ranks(self, results: Sequence[RankResult]) -> None:
+        """`results` have only the output files."""
+        merge_files(file for result in results for file in result.files)
+
+    def iterate_rank_files(self, piece: PieceReader, pace: Pace) -> Iterator[InitialFile]:
+        """Yield the files that the rank needs besides its output."""
+        raise NotImplementedError
+
+    def upload_file(self, name: str, data: Bytes, pace: Pace = lambda _: None) -> InitialFile:
+        """Return the file `name` of the import's directory, whose chunks are then durable."""
+        path = os.fsencode(f"{IMPORT_DIRECTORY}/{name}")
+        return InitialFile(path, stat.S_IFREG | 0o600, 0, upload_bytes(self.store, data, pace))
+
+    def check_variables(self, digests: Mapping[str, bytes]) -> None:
+        """Compare the ranks' environment with the `digests` of a piece."""
+        seed, environment = self.checkpoint.job.seed, self.settings.environment
+        for name in list_changed_variables(digests, seed, environment):
+            raise ChangedInputError(f"has read another value of the environment variable {name}")
+
+    def _create_result(self, piece: PieceReader, files: list[InitialFile]) -> RankResult:
+        files += self.iterate_output(piece)
+        is_compiled = EXECUTABLE_KEY in self.checkpoint.job.identity
+        index = bytes(get_state_index(piece)) if is_compiled else b""
+        return RankResult(files, piece.header.partial_line, index)
+
+    def _check_inputs(self, piece: PieceReader) -> None:
+        """The new run records the inputs as they are now, so they must be the released job's."""
+        self.check_variables(decode_variable_digests(piece.header.environment))
+        inputs = decode_file_record(piece.header.files).inputs
+        launch_prefix = os.path.join(os.fsencode(self.settings.files.shared_directories[0]), b"")
+        for recorded_path, fingerprint in inputs.fingerprints.items():
+            path = recorded_path
+            if path.startswith(inputs.working_prefix) and inputs.working_prefix != b"/":
+                path = launch_prefix + path.removeprefix(inputs.working_prefix)
+            if (
+                recorded_path in inputs.generated_paths
+                or (path, fingerprint) in self._checked_inputs
+            ):
+                continue
+            self._checked_inputs.add((path, fingerprint))
+            try:
+                is_equal = fingerprint.matches(path, may_grow=recorded_path in inputs.growing_paths)
+            except OSError:  # A later step's read would fail.
+                is_equal = recorded_path not in inputs.setup_paths
+            if not is_equal:
+                raise ChangedInputError(
+                    f"has read another version of the file {os.fsdecode(path)!r}"
+                )

@@ -1,0 +1,97 @@
+"""Installs the last commit that has the earlier releases' mechanisms, for `tideover migrate`."""
+
+import fcntl
+import hashlib
+import json
+import os
+import site
+import subprocess
+import sys
+import sysconfig
+import tempfile
+import urllib.parse
+import venv
+from importlib import metadata
+from pathlib import Path
+
+from tideover.errors import ConfigurationError
+
+PINNED_COMMIT = "abdf0b4d47e946f34d475cd44b78516c20c73f37"
+PINNED_VERSION = "0.1.0"  # A released job's identity has it.
+_ADVICE = (
+    f"Pass --release PATH before `run` or `agent`. PATH is a full clone of tideover's Git "
+    f"repository, which has the commit {PINNED_COMMIT[:8]}, or else the `tideover` executable of "
+    "the installation that stopped the job, for example VENV/bin/tideover"
+)
+
+
+def locate_release(path: Path | None) -> list[str]:
+    """Return the command of an earlier tideover.
+
+    Args:
+        path: Its executable, or a Git repository. By default, the source of this installation.
+    """
+    if path is not None and not path.is_dir():
+        if not os.access(path, os.X_OK):
+            raise ConfigurationError(f"--release {path} is no directory or executable. {_ADVICE}")
+        return [str(path.absolute())]
+    cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "tideover")
+    prefix_digest = hashlib.sha256(os.fsencode(sys.prefix)).hexdigest()[:16]
+    directory = cache / f"release-{PINNED_COMMIT[:8]}-{prefix_digest}"
+    try:
+        directory.mkdir(parents=True, exist_ok=True)
+        with (directory / "lock").open("w") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            if not (directory / "complete").exists():
+                _extract_source(str(path.absolute()) if path else _find_repository(), directory)
+                _create_environment(directory)
+                (directory / "complete").touch()
+    except OSError as error:
+        raise ConfigurationError(
+            f"cannot install the earlier release: {error}. {_ADVICE}"
+        ) from error
+    return [str(directory / "bin" / "python"), "-P", "-m", "tideover"]
+
+
+def _find_repository() -> str:
+    """Return the directory or the URL from which this package was installed; see PEP 610."""
+    origin = json.loads(metadata.distribution("tideover").read_text("direct_url.json") or "{}")
+    if origin.get("vcs_info", {}).get("vcs") == "git":
+        return str(origin["url"])
+    if "dir_info" in origin:
+        return urllib.parse.unquote(urllib.parse.urlsplit(origin["url"]).path)
+    raise ConfigurationError(
+        f"the job needs an earlier tideover, and this one was installed from a wheel. {_ADVICE}"
+    )
+
+
+def _extract_source(repository: str, directory: Path) -> None:
+    with tempfile.TemporaryDirectory() as clone:
+        for command in (
+            ["git", "init", "--quiet", "--bare", clone],
+            ["git", "--git-dir", clone, "fetch", "--depth=1", "--", repository, PINNED_COMMIT],
+            ["git", "--git-dir", clone, "--work-tree", ".", "checkout", PINNED_COMMIT, "--", "src"],
+        ):
+            result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
+            if result.returncode:
+                reason = (result.stderr.strip().splitlines() or ["git failed"])[0]
+                raise ConfigurationError(
+                    f"cannot read the commit {PINNED_COMMIT[:8]} from {repository} ({reason}). "
+                    f"{_ADVICE}"
+                )
+
+
+def _create_environment(directory: Path) -> None:
+    """It has this environment's packages, so the program finds the same libraries."""
+    venv.create(directory, symlinks=True)
+    site_directory = Path(sysconfig.get_path("purelib", "venv", {"base": str(directory)}))
+    lines = [str(directory / "src")]
+    directories = [
+        *[site.getusersitepackages()] * bool(site.ENABLE_USER_SITE),
+        *site.getsitepackages(),
+    ]
+    lines += (f"import site; site.addsitedir({item!r})" for item in directories)
+    (site_directory / "release.pth").write_text("\n".join(lines) + "\n")
+    (information := site_directory / f"tideover-{PINNED_VERSION}.dist-info").mkdir(exist_ok=True)
+    text = f"Metadata-Version: 2.1\nName: tideover\nVersion: {PINNED_VERSION}\n"
+    (information / "METADATA").write_text(text)

@@ -1,0 +1,64 @@
+"""Converts the checkpoint of a Python job into an import that `python_rank` loads."""
+
+import os
+from collections.abc import Iterator, Sequence
+
+import msgspec
+
+from tideover.archive.migration.converter import Converter, RankResult
+from tideover.archive.migration.obstacles import (
+    ConversionError,
+    list_process_obstacles,
+    list_variable_obstacles,
+)
+from tideover.archive.migration.python_rank import RELEASED_NAME, ReleasedRank
+from tideover.archive.released.manifest import OutputSection
+from tideover.archive.released.piece import PieceReader
+from tideover.filesystem.initial_tables import InitialFile
+from tideover.filesystem.settings import IMPORT_DIRECTORY
+from tideover.job import records
+from tideover.store.checkpoints import Pace
+
+_ROOT_NAME = "output"
+
+
+class PythonConverter(Converter):
+    """Set-up and step 0 start with an empty output directory, as they did under the release."""
+
+    def get_output_root(self, rank: int) -> str:
+        return f"{IMPORT_DIRECTORY}/{_ROOT_NAME}"
+
+    def check_piece(self, piece: PieceReader) -> None:
+        if obstacles := [*list_variable_obstacles(piece), *list_process_obstacles(piece)]:
+            raise ConversionError(
+                f"has more than `state` in its checkpoint: {', '.join(obstacles[:4])}"
+            )
+
+    def iterate_rank_files(self, piece: PieceReader, pace: Pace) -> Iterator[InitialFile]:
+        header, job = piece.header, self.checkpoint.job
+        open_files = [
+            records.OpenFile(
+                os.fsencode(f"{self.settings.files.output_directory}/{path}"), True, at
+            )
+            for path, at in OutputSection(piece.output).manifest.offsets.items()
+        ]
+        record = records.RankRecord(identities=header.identities, open_files=open_files)
+        released = ReleasedRank(
+            seed=job.seed,
+            generators=header.global_generators,
+            until_result=header.until_result,
+            propagates_nan=job.format_version > 1,
+            checks_variables=self.settings.checks_variables,
+        )
+        for name, data in (
+            (records.STATE_NAME, piece.state),
+            (records.RECORD_NAME, msgspec.msgpack.encode(record)),
+            (RELEASED_NAME, msgspec.msgpack.encode(released)),
+        ):
+            yield self.upload_file(name.format(rank=header.label.rank), data, pace)
+
+    def combine_ranks(self, results: Sequence[RankResult]) -> list[InitialFile]:
+        roots = {_ROOT_NAME: self.settings.files.output_directory}
+        description = records.ImportDescription(self.checkpoint.commit.step, roots)
+        file = self.upload_file(records.DESCRIPTION_NAME, msgspec.msgpack.encode(description))
+        return [*super().combine_ranks(results), file]

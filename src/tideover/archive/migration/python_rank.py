@@ -1,0 +1,233 @@
+"""Starts a rank of an upgraded Python job. The arguments are those of `python`.
+
+A released piece is a difference from a process that has run set-up and step 0. So this runs both,
+with the release's unseeded numbers, and then loads the piece. Later images hold all of it.
+"""
+
+import ctypes
+import functools
+import importlib
+import os
+import runpy
+import sys
+import threading
+import types
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from tideover.archive.migration.generators import (
+    ReleasedSeeds,
+    has_native_states,
+    restore_generators,
+)
+from tideover.checks import Check
+from tideover.errors import ProgramError
+from tideover.filesystem.settings import IMPORT_DIRECTORY
+from tideover.job.handle import Job, init
+from tideover.job.importing import Import
+from tideover.job.records import RankRecord
+from tideover.job.variables import Variables, shares_memory
+from tideover.state.codec import StateOrigins, record_origins, restore_state
+
+RELEASED_NAME = "{rank}/released"
+FINISH_ADVICE = (
+    "If the job cannot go on like this, put `migrate --finish` before `run` or `agent`: an "
+    "earlier release then continues it from its own checkpoint"
+)
+
+
+class ReleasedRank(msgspec.Struct, frozen=True, kw_only=True):
+    """What a rank needs of its piece besides the files of an import.
+
+    Attributes:
+        until_result: The answer of `until` before the piece's step, if the piece has it.
+        propagates_nan: `MAX` and `MIN` of objects return a NaN of any rank.
+        checks_variables: As in `Upgrade`.
+    """
+
+    seed: str
+    generators: bytes
+    until_result: bool | None
+    propagates_nan: bool
+    checks_variables: bool
+
+
+class _RepeatedOutput:
+    """Drops standard output until `end`, since the job has printed those lines already."""
+
+    def __init__(self) -> None:
+        self._stdout, self._marker = os.dup(1), os.urandom(16)
+        self._reader, writer = os.pipe()
+        os.dup2(writer, 1)
+        self._writer = writer
+        threading.Thread(target=self._forward_text, daemon=True).start()
+
+    def end(self) -> None:
+        """Give the real stream to every descriptor of the pipe. A child keeps the pipe."""
+        for stream in filter(None, (sys.stdout, sys.__stdout__)):
+            stream.flush()
+        ctypes.CDLL(None).fflush(None)
+        pipe = os.readlink(f"/proc/self/fd/{self._writer}")
+        for number in set(map(int, os.listdir("/proc/self/fd"))) - {self._reader, self._writer}:
+            path = f"/proc/self/fd/{number}"
+            if os.path.lexists(path) and os.readlink(path) == pipe:
+                os.dup2(self._stdout, number, os.get_inheritable(number))
+        os.write(self._writer, self._marker)
+        os.close(self._writer)
+
+    def _forward_text(self) -> None:
+        text = b""
+        while self._marker not in text:
+            text = text[-len(self._marker) :] + (data := os.read(self._reader, 1 << 16))
+            if not data:
+                return
+        with open(self._stdout, "wb") as stdout:
+            data = text.partition(self._marker)[2]
+            while data or (data := os.read(self._reader, 1 << 16)):
+                stdout.write(data)
+                stdout.flush()
+                data = b""
+        os.close(self._reader)
+
+
+class _Resumption:
+    """Wraps the arguments of `job.run`."""
+
+    def __init__(self, released: ReleasedRank, rank: int) -> None:
+        self.released, self.output = released, _RepeatedOutput()
+        self.seeds = ReleasedSeeds(released.seed, rank)
+        self.until: Callable[[Any], object] | None = None
+        self.variables: Variables | None = None
+        self._until_result = released.until_result
+
+    def call_until(self, state: object) -> object:
+        """The piece holds the effects of the first call."""
+        result, self._until_result = self._until_result, None
+        return self.until(state) if result is None and self.until else result
+
+    def advance_and_check(
+        self, advance: Callable[[Any, int], object], state: Any, step: int
+    ) -> Any:
+        """Check the variables after 1, 2, 4 and so on steps."""
+        result, count = advance(state, step), step + 1 - init().first_step
+        if count > 0 and count & (count - 1) == 0:
+            self.check_variables()
+        return result
+
+    def check_variables(self) -> None:
+        """Raise `ProgramError` if steps have changed one since the load."""
+        if self.variables and (names := self.variables.find_changes(init()._discards.ranges).names):
+            raise ProgramError(
+                f"steps change {', '.join(names[:4])} outside `state`, but the job has resumed "
+                "from a checkpoint of the first release, which has only `state`. Such a variable "
+                "started again from its value after step 0. If that cannot affect the results, "
+                f"resume with {Check.UPGRADE.option}"
+            )
+
+
+class _ReleasedImport(Import):
+    resumption: _Resumption
+
+    def run(self, advance: Callable[[Any, int], object], state: object) -> None:
+        try:
+            super().run(advance, state)
+        except Exception as error:
+            error.add_note(FINISH_ADVICE)
+            raise
+        restore_generators(self.resumption.released.generators)
+        if self.resumption.released.checks_variables:
+            self.resumption.variables = Variables(state, {"advance": advance})
+
+    def prepare(self, advance: Callable[[Any, int], object], state: object) -> None:
+        resumption, job, self._origins = self.resumption, init(), StateOrigins()
+        until = resumption.until or (lambda state: None)
+        record_origins(state, self._origins)
+        if has_native_states(resumption.released.generators):
+            resumption.seeds.seed_numba()
+        if self.description.step:
+            until(state)
+            job._running_step = 0
+            advance(state, 0)
+            job._running_step = None
+            self._discards.end_step(functools.partial(shares_memory, state))
+            record_origins(state, self._origins)
+            until(state)
+        resumption.seeds.stop()
+        resumption.output.end()
+
+    def load_state(self, state: object, data: memoryview, record: RankRecord) -> None:
+        restore_state(state, data, self._origins, record.identities)
+
+
+def _wrap(function: Callable[..., object], original: object) -> Callable[..., object]:
+    """Return `function` in a form of which a walk of the variables sees only `original`."""
+
+    def call(*arguments: object) -> object:
+        return function(*arguments)
+
+    vars(call)["__wrapped__"] = original
+    return call
+
+
+def _install_resumption(resumption: _Resumption) -> None:
+    run_steps = Job.run
+
+    def run(
+        job: Job, advance: Any, state: Any, step_count: Any = None, *, until: Any = None
+    ) -> None:
+        resumption.until = until
+        if resumption.released.checks_variables:
+            advance = _wrap(functools.partial(resumption.advance_and_check, advance), advance)
+        until = until and _wrap(resumption.call_until, until)
+        run_steps(job, advance, state, step_count, until=until)
+        resumption.check_variables()
+        resumption.until = resumption.variables = None  # They keep the program's objects alive.
+
+    _ReleasedImport.resumption = resumption
+    Job.import_class, Job.run = _ReleasedImport, run  # type: ignore[method-assign,assignment]
+
+
+def _adapt_mpi(*, propagates_nan: bool) -> None:
+    """mpi4py's own reductions of objects have the releases' pairwise order already."""
+    os.environ["MPI4PY_RC_FAST_REDUCE"] = "1"
+    mpi: Any = importlib.import_module("mpi4py.MPI")
+    name = f"group-{mpi.Get_processor_name().rpartition('-')[2]}"
+    mpi.Get_processor_name = lambda: name
+    mpi.Init = mpi.Init_thread = lambda required=0: mpi.Query_thread()
+
+    class Selection(mpi.Op):  # type: ignore[misc]
+        def __call__(self, left: Any, right: Any) -> Any:
+            is_number = isinstance(right, float | np.floating | np.ndarray)
+            return right if is_number and right != right else super().__call__(left, right)
+
+    if propagates_nan:
+        mpi.MAX, mpi.MIN = Selection(mpi.MAX), Selection(mpi.MIN)
+
+
+def main() -> None:
+    """Run the program in `sys.argv` as `python` would."""
+    rank = int(os.environ["TIDEOVER_MPI_RANK"])
+    path = Path(IMPORT_DIRECTORY, RELEASED_NAME.format(rank=rank))
+    released = None  # The job starts from its beginning.
+    if path.exists():
+        released = msgspec.msgpack.decode(path.read_bytes(), type=ReleasedRank)
+    _adapt_mpi(propagates_nan=released is None or released.propagates_nan)
+    if released:
+        _install_resumption(_Resumption(released, rank))
+    module = sys.modules["__main__"] = types.ModuleType("__main__")
+    vars(module)["__builtins__"] = sys.modules["builtins"]
+    if sys.argv[1] == "-m":
+        sys.argv, sys.path[:0] = sys.argv[2:], [os.getcwd()]
+        runpy._run_module_as_main(sys.argv[0])  # type: ignore[attr-defined]
+    else:
+        sys.argv, sys.path[:0] = sys.argv[1:], [os.path.dirname(os.path.realpath(sys.argv[1]))]
+        module.__file__ = script = sys.argv[0]
+        exec(compile(Path(script).read_bytes(), script, "exec", dont_inherit=True), vars(module))
+
+
+if __name__ == "__main__":
+    importlib.import_module("tideover.archive.migration.python_rank").main()

@@ -1,0 +1,72 @@
+"""Reads the pieces of a store checkpoint in format 1 or 2."""
+
+import functools
+
+import numpy as np
+
+from tideover.archive.released.piece import PieceLabel, PieceReader
+from tideover.errors import CorruptDataError
+from tideover.protocol.records import EXECUTABLE_KEY, Commit, JobDescription
+from tideover.store.base import Store
+from tideover.store.checkpoints import CheckpointStore, Pace, PieceEntry, compute_bundle_digest
+
+# A piece ends with its header, a magic of this size, and the size of the header.
+_SIZE_BYTES = 8
+
+
+def get_state_index(piece: PieceReader) -> memoryview:
+    """Return the end of a compiled model's state: its index, a magic, and the index's size."""
+    return piece.state[-int.from_bytes(piece.state[-_SIZE_BYTES:], "little") - 2 * _SIZE_BYTES :]
+
+
+class ReleasedCheckpoint:
+    """Methods block, are thread-safe, and raise `CorruptDataError` for a missing or bad piece."""
+
+    def __init__(self, store: Store, job: JobDescription, commit: Commit) -> None:
+        self.store, self.job, self.commit = store, job, commit
+        self.rank_count = job.group_count * job.group_size
+        self._checkpoints = CheckpointStore(store, job.job_id)
+        self._get_index = functools.cache(self._read_index)
+
+    def read_piece(self, rank: int, pace: Pace = lambda byte_count: None) -> PieceReader:
+        """Return the verified piece of `rank`."""
+        group, index = divmod(rank, self.job.group_size)
+        entry = self._get_index(group)[index]
+        buffer = np.empty(entry.byte_count, np.uint8).data
+        key = (self.commit.checkpoint_id, group)
+        self._checkpoints.download_piece(key, index, buffer, entry.digest, pace)
+        return self._open_piece(buffer, rank)
+
+    def read_without_state(self, rank: int) -> PieceReader:
+        """Return the piece of `rank`, but of its `state` only a compiled model's index.
+
+        No digest covers the result.
+        """
+        group, index = divmod(rank, self.job.group_size)
+        size = self._get_index(group)[index].byte_count
+        buffer = np.empty(size, np.uint8).data  # Unwritten pages take no memory.
+
+        def read_end(byte_count: int) -> None:
+            key, start = (self.commit.checkpoint_id, group), max(0, size - byte_count)
+            buffer[start:] = self._checkpoints.read_range(key, index, start, size)
+
+        read_end(_SIZE_BYTES)
+        read_end(int.from_bytes(buffer[-_SIZE_BYTES:], "little") + 2 * _SIZE_BYTES)
+        piece = self._open_piece(buffer, rank)
+        tail_bytes = size - piece.header.state_bytes
+        read_end(tail_bytes + 2 * _SIZE_BYTES)
+        if EXECUTABLE_KEY in self.job.identity and piece.state:
+            read_end(tail_bytes + len(get_state_index(piece)))
+        return piece
+
+    def _open_piece(self, buffer: memoryview, rank: int) -> PieceReader:
+        return PieceReader(buffer, PieceLabel(self.job.job_id, self.commit.checkpoint_id, rank))
+
+    def _read_index(self, group: int) -> list[PieceEntry]:
+        key = (self.commit.checkpoint_id, group)
+
+        def verify_entries(entries: list[PieceEntry]) -> None:
+            if compute_bundle_digest(key, entries) != self.commit.digests[group]:
+                raise CorruptDataError(f"group {group} does not match the commit record's digest")
+
+        return self._checkpoints.read_index(key, verify_entries)

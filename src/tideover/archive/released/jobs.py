@@ -1,0 +1,33 @@
+"""Tells the jobs and the checkpoints of formats 1 and 2 from those of the current format."""
+
+from tideover.protocol.identifiers import parse_epoch
+from tideover.protocol.records import (
+    EXECUTABLE_KEY,
+    IMAGE_KEY,
+    SANDBOX_KEY,
+    JobDescription,
+    UpgradeKind,
+)
+
+
+def is_released_job(job: JobDescription) -> bool:
+    """Return whether an earlier release has created `job`, and no upgrade has replaced its record.
+
+    `format_version` does not decide this, since the commit that `migrate` runs writes 3 there.
+    """
+    return SANDBOX_KEY not in job.identity
+
+
+def is_released_checkpoint(job: JobDescription, checkpoint_id: str) -> bool:
+    """Return whether the checkpoint has the pieces of format 1 or 2."""
+    if job.upgrade is None:
+        return is_released_job(job)
+    source = job.upgrade.source
+    return source is not None and parse_epoch(checkpoint_id) <= parse_epoch(source.checkpoint_id)
+
+
+def get_released_kind(identity: dict[str, str]) -> UpgradeKind:
+    """Return how the released job with `identity` was protected."""
+    if EXECUTABLE_KEY not in identity:
+        return "python"
+    return "images" if IMAGE_KEY in identity else "restart_files"

@@ -1,0 +1,84 @@
+"""`python_model.py FEATURE...`: a program for every release. A feature keeps more outside `state`.
+
+From step 12 on, a step prints "gate" and is slow while the file `~/gate` exists.
+"""
+
+import ctypes
+import os
+import random
+import sys
+import tempfile
+import time
+
+import numpy as np
+from mpi4py import MPI
+
+import tideover
+
+STEP_COUNT = 500
+features = sys.argv[1:]
+job = tideover.init()
+comm, directory = job.comm, job.output_directory
+rank = comm.rank
+
+if "unseeded" not in features:
+    random.seed(rank)
+    np.random.seed(rank)
+forcing = np.random.random(4) + random.random()
+if "unseeded" in features:
+    forcing += np.random.default_rng().random() + os.urandom(1)[0]
+field = np.full(4, 1.0 + rank) / 3
+state = {"field": field, "generator": np.random.default_rng(rank), "totals": []}
+weights = None
+log = open(directory / f"log_{rank}.txt", "a")  # noqa: SIM115
+print("set-up", file=log)
+print("set-up of rank", rank)
+(directory / f"setup_{rank}.txt").write_text("a later step removes this")
+history = []
+if "temporary" in features:
+    scratch_path = os.path.join(tempfile.mkdtemp(), "scratch")
+if "reader" in features:
+    reader = open("input.txt")  # noqa: SIM115
+if "native" in features:
+    library = ctypes.CDLL(os.path.abspath("libcounter.so"))
+
+
+def advance(state, step):
+    global field, weights
+    if step >= 12 and os.path.exists(os.path.expanduser("~/gate")):
+        print("gate", flush=True)
+        time.sleep(0.3)
+    if weights is None:
+        weights = np.random.random(4)
+    field += weights * state["generator"].random(4) + forcing * np.random.random() + random.random()
+    total = np.empty(4)
+    comm.Allreduce(field, total)
+    field += 1 / total + 1 / comm.allreduce(float(field[0])) + 1 / comm.scan(field[1])
+    # The releases return a NaN of any rank.
+    largest = comm.allreduce(float("nan") if rank == step % comm.size else 1.0, MPI.MAX)
+    state["totals"].append(total[0])
+    print(step, total.sum().hex(), largest, file=log)
+    if step == 3:
+        (directory / f"setup_{rank}.txt").unlink()
+        (directory / f"early_{rank}").mkdir()
+        (directory / f"early_{rank}" / "large.bin").write_bytes(state["generator"].bytes(5 << 20))
+    if step == STEP_COUNT - 1:
+        data = (directory / f"early_{rank}" / "large.bin").read_bytes()
+        field += sum(data[::4097])
+    if "variables" in features:
+        history.append(field[0])
+    if "temporary" in features:
+        with open(scratch_path, "a") as file:
+            print(field[0].hex(), file=file)
+    if "reader" in features:
+        field += int(reader.readline())
+    if "native" in features:
+        field += library.count()
+
+
+job.run(advance, state, STEP_COUNT)
+if "temporary" in features:
+    with open(scratch_path) as file:
+        log.write(file.read())
+log.close()
+np.save(directory / f"final_{rank}.npy", np.concatenate([field, state["totals"], history]))
