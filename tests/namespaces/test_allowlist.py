@@ -45,7 +45,7 @@ FAILING_CALLS = {
 }
 FAST_CALLS = (
     "read write readv writev sendto recvfrom sendmsg recvmsg futex poll ppoll sched_yield"
-    " munmap madvise brk openat close lseek pwrite64 clock_gettime epoll_wait nanosleep getpid"
+    " munmap madvise brk close lseek pwrite64 clock_gettime epoll_wait nanosleep getpid"
 )
 
 
@@ -97,6 +97,8 @@ def test_calls_of_the_fast_path_are_not_reported(is_restored):
     actions = {run_filter(program, Call[name.upper()]) for name in FAST_CALLS.split()}
     actions |= {run_filter(program, Call.EPOLL_WAIT, (3, 0, 1, ms)) for ms in (999, (1 << 64) - 1)}
     actions.add(run_filter(program, Call.MMAP, (0, 4096, 3, mmap.MAP_ANONYMOUS)))
+    if not is_restored:
+        actions.add(run_filter(program, Call.OPENAT))
     assert actions == {seccomp.ALLOW}
 
 

@@ -6,7 +6,8 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from tideover.errors import CorruptDataError
+from tests.namespaces.harness import wait_until
+from tideover.errors import CorruptDataError, RetryError
 from tideover.support.libc import read_file_identity
 from tideover.tracing.file_identities import FileIdentities
 
@@ -105,4 +106,88 @@ def test_no_clock_goes_back(driver):
 @pytest.mark.parametrize("data", [b"", b"\x81\xa7version\x02"])
 def test_invalid_state_is_reported(driver, data):
     with pytest.raises(CorruptDataError, match="the tracer's saved state"):
-        driver.call("evaluate", f"self.tracer.restore_state({data!r})")
+        driver.call("evaluate", f"self.tracer.restore_state({data!r}, '')")
+
+
+def test_listing_has_the_inode_numbers_of_stat(driver):
+    driver.start_expressions("""
+        for name in "abc":
+            open(f"/dev/shm/{name}", "w").close()
+        os.unlink("/dev/shm/a")
+    """)
+    expression = "[(item.inode(), item.stat().st_ino) for item in os.scandir('/dev/shm')]"
+    expected = driver.evaluate(expression)
+    driver.restore()
+    assert driver.evaluate(expression) == expected
+
+
+def test_process_keeps_its_start_time_and_usage(driver):
+    """psutil takes a process with another start time for a new one with the same id."""
+    driver.start_expressions("""
+        script = "import time\\nwhile time.process_time() < 0.3: pass\\nprint(flush=True); input()"
+        child = subprocess.Popen([os.readlink("/proc/self/exe"), "-c", script], stdin=-1, stdout=-1)
+        child.stdout.readline()
+
+        def read_fields():
+            names = "self", "thread-self", f"{child.pid}/task/{child.pid}", child.pid
+            return [open(f"/proc/{name}/stat").read().split() for name in names]
+    """)
+    expected = driver.evaluate("read_fields()")
+    for _ in range(2):
+        driver.restore(elapsed_seconds=5)
+        rows = driver.evaluate("read_fields()")
+        assert [row[21] for row in rows] == [row[21] for row in expected]
+        assert sum(map(int, rows[-1][13:15])) >= sum(map(int, expected[-1][13:15])) > 20
+    assert driver.evaluate("os.listdir('/run/tideover')") == []
+    driver.evaluate("os.write(child.stdin.fileno(), b'\\n')")
+    assert driver.evaluate("sum(os.wait4(child.pid, 0)[2][:2])") >= 0.29
+
+
+def test_connection_keeps_its_names_and_its_peers_id(driver):
+    driver.start_expressions("""
+        with socket.create_server("/dev/shm/socket", family=socket.AF_UNIX) as listener:
+            (client := socket.socket(socket.AF_UNIX)).connect("/dev/shm/socket")
+            server = listener.accept()[0]
+        os.unlink("/dev/shm/socket")
+    """)
+    expression = "server.getsockname(), client.getpeername(), server.getsockopt(1, 17, 12).hex()"
+    expected = driver.evaluate(expression)
+    for _ in range(2):
+        driver.restore()
+        assert driver.evaluate(expression) == expected
+
+
+def test_cut_waits_while_an_edge_could_be_repeated(driver):
+    driver.start_expressions("""
+        import select
+        poller = select.epoll()
+        poller.register(os.eventfd(1), select.EPOLLIN | select.EPOLLET)
+        poller.poll(0)
+        poller.register(os.eventfd(1), select.EPOLLIN | select.EPOLLET)
+    """)
+    driver.call("freeze")
+    with pytest.raises(RetryError, match="unread edge-triggered"):
+        driver.call("capture")
+    driver.call("thaw")
+    assert driver.evaluate("len(poller.poll(0))") == 1
+    driver.restore()
+    assert driver.evaluate("poller.poll(0)") == []
+
+
+@pytest.mark.parametrize(
+    "call", ["call_kernel(223, 0, 1, time, 0)", "call_kernel(230, 2, 1, time)"]
+)
+def test_absolute_deadline_on_a_cpu_clock_is_refused(driver, call):
+    """The kernel's clock starts at zero after a restore."""
+    driver.start_expressions("""
+        time = bytes(32)
+        for clock in (2, 1):
+            call_kernel(222, clock, 0, ctypes.create_string_buffer(4))
+    """)
+    assert driver.evaluate("call_kernel(223, 1, 1, time, 0), call_kernel(230, 1, 1, time)") == [
+        0,
+        0,
+    ]
+    driver.write_line(call)
+    wait_until(lambda: driver.call("get_events") or driver.has_line())
+    assert "an absolute time on a CPU clock" in driver.call("get_events")[0].description

@@ -1,6 +1,7 @@
 """A signal from outside never reaches the program, and each of its own does."""
 
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -97,6 +98,7 @@ def test_program_stops_and_continues_its_child(driver):
     assert driver.evaluate("os.WSTOPSIG(os.waitpid(child.pid, os.WUNTRACED)[1])") == signal.SIGSTOP
     driver.evaluate("child.send_signal(signal.SIGCONT)")
     assert driver.evaluate("child.communicate('data')[0]") == "data"
+    assert driver.call("get_events") == []
 
 
 def test_outside_sigkill_is_reported(driver):
@@ -144,3 +146,44 @@ def test_programs_own_sigkill_is_not_reported(driver):
     driver.evaluate("parent.terminate(), parent.wait()")
     wait_until(lambda: len(driver.list_ranks()) == 1)
     assert driver.call("get_events") == []
+
+
+def test_outside_sigcont_of_a_child_that_the_program_has_stopped_is_reported(driver):
+    """The kernel has continued the child before the tracer sees the signal."""
+    driver.start_expressions("child = subprocess.Popen(['sleep', 'infinity'])")
+    driver.evaluate("child.send_signal(signal.SIGSTOP), os.waitpid(child.pid, os.WUNTRACED)")
+    driver.send_outside_signal(signal.SIGCONT)
+    driver.wait_until_blocked(2)
+    (event,) = driver.call("get_events")
+    assert (type(event), event.pid) == (Killed, driver.evaluate("child.pid"))
+
+
+def test_pairs_of_outside_signals_interrupt_no_thread(driver):
+    """A thread that left a stop took the signal that had woken another one."""
+    driver.start_expressions("""
+        import select
+        results = []
+
+        def wait_for_events(descriptor):
+            while True:
+                results.append(call_kernel(232, descriptor, ctypes.create_string_buffer(12), 1, -1))
+
+        for _ in range(4):
+            threading.Thread(target=wait_for_events, args=[call_kernel(291, 0)]).start()
+    """)
+    (process,) = driver.list_ranks()
+
+    def is_idle():
+        return all(read_status(item.id)["State"][0] == "S" for item in process.threads())
+
+    def count_waiting_threads():
+        paths = (Path(f"/proc/{item.id}/syscall") for item in process.threads())
+        return sum(path.read_text().startswith("232 ") for path in paths)
+
+    wait_until(lambda: count_waiting_threads() == 4)
+    for index in range(400):
+        process.send_signal(signal.SIGTERM)
+        sum(range(50 * index))  # The second signal falls on each part of the first one's stop.
+        process.send_signal(signal.SIGUSR1)
+        wait_until(is_idle)
+    assert driver.evaluate("results") == []

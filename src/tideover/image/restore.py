@@ -44,7 +44,7 @@ def restore_trees(
         processes = _restore_image(Restoration(context, image, sections, files, channel))
     if context.has_file_server:
         finish_restore()
-    context.tracer.restore_state(image.tracer_state)
+    context.tracer.restore_state(image.tracer_state, context.saved_directories[-1])
     for process, state in processes:
         restore_restrictions(process, state.attributes)
     write_last_pid(image.last_pid)

@@ -2,17 +2,20 @@
 
 import errno
 import mmap
+import re
 import signal
 import socket
 import struct
+import time
 
 from tideover.sandbox.seccomp import ALLOW, FAIL, TRACE, Case, Comparison, Rule, compile_filter
+from tideover.support import procfs
 from tideover.support.libc import Call, read_memory
 from tideover.tracing.affinity import AFFINITY_CALLS
 from tideover.tracing.arch import Registers
 from tideover.tracing.batch import END_CALL
 from tideover.tracing.file_calls import SIZED_CALLS, WRITE_FLAGS, WRITING_CALLS
-from tideover.tracing.file_identities import STATUS_CALLS
+from tideover.tracing.file_identities import LISTING_CALLS, STATUS_CALLS
 from tideover.tracing.kills import PR_SET_PDEATHSIG, SIGNAL_INDICES
 
 _OBSERVE, _REFUSE, _REFUSE_FOREIGN = TRACE, TRACE + 1, TRACE + 2
@@ -110,6 +113,7 @@ _PROCESS_OPTIONS = (
 _ARCHITECTURE_OPTIONS = (0x1001, 0x1002, 0x1003, 0x1004, 0x1011, 0x1021, 0x1022, 0x1023)
 _SOCKET_FAMILIES = (socket.AF_UNIX, socket.AF_INET, socket.AF_INET6, socket.AF_NETLINK)
 _SIGN_BIT = 1 << 31
+_CPU_CLOCKS, _TIMER_ABSTIME = (time.CLOCK_PROCESS_CPUTIME_ID, time.CLOCK_THREAD_CPUTIME_ID), 1
 # ld.so passes the second flag, and has just read the file's size.
 _UNOBSERVED_MAP_FLAGS = mmap.MAP_ANONYMOUS | mmap.MAP_DENYWRITE
 # A shorter timeout is not worth a stop at each call. It counts from its first interruption.
@@ -133,9 +137,13 @@ def create_filter(is_restored: bool) -> bytes:
         END_CALL: Rule(_OBSERVE),
     }
     if is_restored:
-        rules |= dict.fromkeys((*STATUS_CALLS, Call.GETRUSAGE, Call.TIMES), Rule(_OBSERVE))
-        cpu_clocks = Case(0, Comparison.HAS_ANY_BIT, _SIGN_BIT, _OBSERVE)
-        rules[Call.CLOCK_GETTIME] = Rule(ALLOW, (*_match_values(0, (2, 3), _OBSERVE), cpu_clocks))
+        names = "getpeername getrusage getsockname open openat times"
+        rules |= dict.fromkeys(
+            (*STATUS_CALLS, *LISTING_CALLS, *_parse_calls(names)), Rule(_OBSERVE)
+        )
+        rules[Call.CLOCK_GETTIME] = rules[Call.CLOCK_NANOSLEEP]
+        rules[Call.GETSOCKOPT] = Rule(ALLOW, _match_values(2, (socket.SO_PEERCRED,), _OBSERVE))
+        rules[Call.WAIT4] = Rule(_OBSERVE, _match_values(3, (0,), ALLOW))
     return compile_filter(rules, Rule(FAIL + errno.ENOSYS), _REFUSE_FOREIGN)
 
 
@@ -148,6 +156,8 @@ def describe_refusal(tid: int, registers: Registers, filter_data: int) -> str | 
         kind = _REFUSED_OBJECTS.get(number) or _REFUSED_VARIANTS[number]
     elif number in (Call.SEMOP, Call.SEMTIMEDOP) and _has_undo_flag(tid, registers):
         kind = "a semaphore adjustment (SEM_UNDO)"
+    elif number in (Call.CLOCK_NANOSLEEP, Call.TIMER_SETTIME) and _has_cpu_deadline(tid, registers):
+        kind = "an absolute time on a CPU clock"
     else:
         return None
     return f"called {Call(number).name.lower()} for {kind}; a checkpoint cannot hold that"
@@ -166,6 +176,7 @@ def _create_argument_rules() -> dict[int, Rule]:
             Case(3, Comparison.AT_LEAST, _MIN_OBSERVED_TIMEOUT_MS, _OBSERVE),
         ),
     )
+    other_clocks = Case(0, Comparison.HAS_ANY_BIT, _SIGN_BIT, _OBSERVE)  # Those of a given id.
     new_namespaces = _CLONE_NAMESPACES | _CLONE_NEWTIME
     return {
         **{
@@ -188,6 +199,10 @@ def _create_argument_rules() -> dict[int, Rule]:
         Call.OPEN: Rule(ALLOW, (Case(1, Comparison.HAS_ANY_BIT, WRITE_FLAGS, _OBSERVE),)),
         Call.OPENAT: Rule(ALLOW, (Case(2, Comparison.HAS_ANY_BIT, WRITE_FLAGS, _OBSERVE),)),
         Call.MMAP: Rule(_OBSERVE, (Case(3, Comparison.HAS_ANY_BIT, _UNOBSERVED_MAP_FLAGS, ALLOW),)),
+        Call.CLOCK_NANOSLEEP: Rule(ALLOW, (*_match_values(0, _CPU_CLOCKS, _OBSERVE), other_clocks)),
+        Call.TIMER_SETTIME: Rule(
+            ALLOW, (Case(1, Comparison.HAS_ANY_BIT, _TIMER_ABSTIME, _OBSERVE),)
+        ),
         Call.KILL: Rule(_OBSERVE, _match_values(1, (0,), ALLOW)),
         Call.EPOLL_WAIT: long_timeout,
         Call.EPOLL_PWAIT: long_timeout,
@@ -196,6 +211,15 @@ def _create_argument_rules() -> dict[int, Rule]:
 
 def _match_values(index: int, values: tuple[int, ...], action: int) -> tuple[Case, ...]:
     return tuple(Case(index, Comparison.EQUAL, value, action) for value in values)
+
+
+def _has_cpu_deadline(tid: int, registers: Registers) -> bool:
+    clock = registers.get_int_argument(0)
+    if registers.call_number == Call.TIMER_SETTIME:
+        pattern = rb"(?ms)^ID: %d$.*?^ClockID: (-?\d+)" % clock
+        match = re.search(pattern, procfs.read_file(f"/proc/{tid}/timers"))
+        clock = int(match[1]) if match else time.CLOCK_REALTIME
+    return bool(registers.arguments[1] & _TIMER_ABSTIME) and (clock < 0 or clock in _CPU_CLOCKS)
 
 
 def _has_undo_flag(tid: int, registers: Registers) -> bool:

@@ -16,7 +16,7 @@ from tideover.tracing.stopped import StoppedProcess, StoppedThread
 _TIMESPEC = struct.Struct("qq")
 _USAGE = struct.Struct("18q")  # struct rusage: two timevals, ru_maxrss and 13 counters
 _TIMES = struct.Struct("4q")  # struct tms
-_TICK_MICROSECONDS = 10**6 // os.sysconf("SC_CLK_TCK")
+TICK_MICROSECONDS = 10**6 // os.sysconf("SC_CLK_TCK")
 _PER_THREAD_BIT = 4  # CPUCLOCK_PERTHREAD_MASK
 
 
@@ -48,6 +48,7 @@ class CpuClocks:
 
     def __init__(self) -> None:
         self._offsets = CpuTimes()
+        self._unreaped: dict[int, list[Usage]] = {}  # An ended process's offsets, by its pid.
 
     def save(self, processes: Iterable[StoppedProcess]) -> CpuTimes:
         offsets = self._offsets
@@ -71,7 +72,25 @@ class CpuClocks:
         self._offsets = times
         times.elapsed_ticks -= call_kernel(Call.TIMES, None)
 
+    def list_time_offsets(self, pid: int, tid: int) -> list[int]:
+        """Return the user and system microseconds of `tid`, or else `pid`, and of the children."""
+        offsets = self._offsets
+        own = offsets.threads.get(tid) if tid else offsets.processes.get(pid)
+        usages = (own or Usage(), offsets.children.get(pid, Usage()))
+        return [time for u in usages for time in (u.user_microseconds, u.system_microseconds)]
+
+    def adjust_child_usage(self, tid: int, registers: Registers) -> int:
+        """Add the offsets to the output of the wait4 in `registers`."""
+        address = registers.arguments[3]
+        for offset in self._unreaped.pop(registers.result, ()) if address else ():
+            usage = _add_usage(read_memory(tid, address, _USAGE.size), 0, offset)
+            write_memory(tid, address, _encode_usage(usage))
+        return registers.result
+
     def forget_thread(self, tid: int) -> None:
+        self._unreaped.pop(tid, None)
+        if tid in self._offsets.processes:
+            self._unreaped[tid] = [self._offsets.processes[tid], self._offsets.children[tid]]
         for usages in (self._offsets.processes, self._offsets.children, self._offsets.threads):
             usages.pop(tid, None)
 
@@ -97,8 +116,8 @@ class CpuClocks:
                 values = list(_TIMES.unpack(read_memory(tid, address, _TIMES.size)))
                 for index, usages in ((0, offsets.processes), (2, offsets.children)):
                     usage = usages.get(pid, Usage())
-                    values[index] += usage.user_microseconds // _TICK_MICROSECONDS
-                    values[index + 1] += usage.system_microseconds // _TICK_MICROSECONDS
+                    values[index] += usage.user_microseconds // TICK_MICROSECONDS
+                    values[index + 1] += usage.system_microseconds // TICK_MICROSECONDS
                 write_memory(tid, address, _TIMES.pack(*values))
             result += offsets.elapsed_ticks
         return result

@@ -108,20 +108,33 @@ def _open_through_server(tid: int, registers: Registers, path: bytes) -> Repeate
     uncovered_path = os.fsencode(UNCOVERED_ROOT) + path
     if path.startswith((b"/dev/", b"/proc/", b"/sys/")) or not os.path.isfile(uncovered_path):
         return None
-    index, arguments = WRITING_CALLS[registers.call_number][1], list(registers.arguments)
-    assert index is not None
-    arguments[index] = registers.stack_pointer - RED_ZONE_BYTES - len(uncovered_path) - 1
     try:
-        write_memory(tid, arguments[index], uncovered_path + b"\0")
+        return RepeatedCall(replace_path(tid, registers, uncovered_path))
     except OSError:  # The stack is full.
         return None
-    return RepeatedCall(tuple(arguments))
+
+
+def replace_path(tid: int, registers: Registers, path: bytes) -> tuple[int, ...]:
+    """Return the arguments of a call that opens a file, with `path` on the thread's stack."""
+    index, arguments = get_path_index(registers), list(registers.arguments)
+    arguments[index] = registers.stack_pointer - RED_ZONE_BYTES - len(path) - 1
+    write_memory(tid, arguments[index], path + b"\0")
+    return tuple(arguments)
+
+
+def get_path_index(registers: Registers) -> int:
+    return int(registers.call_number == Call.OPENAT)
+
+
+def is_reading_open(registers: Registers) -> bool:
+    is_open = registers.call_number in (Call.OPEN, Call.OPENAT)
+    return is_open and not registers.arguments[get_path_index(registers) + 1] & WRITE_FLAGS
 
 
 def _resolve_path(tid: int, registers: Registers) -> bytes:
     """Return the absolute path that the call changes. Only its last name may be a link."""
     directory_index, path_index = WRITING_CALLS[registers.call_number]
-    path = b"" if path_index is None else _read_text(tid, registers.arguments[path_index])
+    path = b"" if path_index is None else read_text(tid, registers.arguments[path_index])
     if not path.startswith(b"/"):
         descriptor = _AT_FDCWD
         if directory_index is not None:
@@ -134,7 +147,7 @@ def _resolve_path(tid: int, registers: Registers) -> bytes:
     return os.path.join(os.path.realpath(directory), name)
 
 
-def _read_text(tid: int, address: int) -> bytes:
+def read_text(tid: int, address: int) -> bytes:
     """Return the C string at `address`, which may be null."""
     text = b""
     while address and b"\0" not in text:

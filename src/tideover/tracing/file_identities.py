@@ -28,6 +28,8 @@ STATUS_CALLS: dict[int, int] = {
     Call.NEWFSTATAT: 2,
     Call.STATX: 4,
 }
+LISTING_CALLS = (Call.GETDENTS, Call.GETDENTS64)
+_ENTRY_HEADER = struct.Struct("QqH")  # d_ino, d_off and d_reclen
 _INODE_STRIDE = 1 << 48
 
 
@@ -86,6 +88,28 @@ class FileIdentities:
             data = _STAT_IDENTITY.pack(*self.translate(*identity))
         write_memory(tid, address, data)
         return 0
+
+    def is_listing_changed(self, tid: int, descriptor: int) -> bool:
+        """Return whether a directory can have an entry with another inode number than before."""
+        with contextlib.suppress(OSError):
+            return self._read_device(tid, descriptor) != read_file_identity(b"/").device
+        return False
+
+    def adjust_listing(self, tid: int, registers: Registers) -> int:
+        """Translate d_ino in the output of the getdents or getdents64 in `registers`."""
+        if registers.result > 0:
+            device, offset = self._read_device(tid, registers.get_int_argument(0)), 0
+            data = bytearray(read_memory(tid, registers.arguments[1], registers.result))
+            while offset < len(data):
+                inode, position, size = _ENTRY_HEADER.unpack_from(data, offset)
+                inode = self.translate(device, inode)[1]
+                _ENTRY_HEADER.pack_into(data, offset, inode, position, size)
+                offset += size
+            write_memory(tid, registers.arguments[1], data)
+        return registers.result
+
+    def _read_device(self, tid: int, descriptor: int) -> int:
+        return read_file_identity(b"/proc/%d/fd/%d" % (tid, descriptor)).device
 
     def translate(self, device: int, inode: int) -> Identity:
         """Return what the program sees for the kernel's `device` and `inode`."""

@@ -1,7 +1,9 @@
 """The system calls that the seccomp filter reports so that the tracer can correct their results."""
 
+import contextlib
 import errno
 import functools
+import os
 from collections.abc import Iterable
 
 import msgspec
@@ -11,8 +13,15 @@ from tideover.support.libc import Call, read_memory, write_memory
 from tideover.tracing import file_calls, kills, ptrace, waits
 from tideover.tracing.arch import Registers
 from tideover.tracing.cpu_clocks import CpuClocks, CpuTimes
-from tideover.tracing.file_identities import STATUS_CALLS, FileIdentities, SavedIdentities
+from tideover.tracing.file_identities import (
+    LISTING_CALLS,
+    STATUS_CALLS,
+    FileIdentities,
+    SavedIdentities,
+)
+from tideover.tracing.process_statistics import ProcessStatistics
 from tideover.tracing.signals import get_signal_number
+from tideover.tracing.socket_peers import PEER_CALLS, SavedPeers, SocketPeers
 from tideover.tracing.stopped import TracedTrees
 from tideover.tracing.tracee import Tracee
 
@@ -29,6 +38,8 @@ class _SavedState(msgspec.Struct):
     cpu_times: CpuTimes
     identities: SavedIdentities
     killed_pids: list[int] = []
+    start_times: dict[int, int] = {}
+    socket_peers: SavedPeers = []
 
 
 class ObservedCalls:
@@ -42,17 +53,20 @@ class ObservedCalls:
         self._trees = trees
         self.killed_pids: set[int] = set()
         self._clocks, self._identities = CpuClocks(), FileIdentities()
+        self._statistics, self._peers = ProcessStatistics(self._clocks), SocketPeers()
+        self._scratch_directory = ""
 
     def save(self, saved_directories: Iterable[str]) -> bytes:
         processes = self._trees.processes
         cpu_times = self._clocks.save(processes.values())
         identities = self._identities.save(processes, saved_directories)
         killed_pids = sorted(self.killed_pids & processes.keys())
+        start_times, peers = self._statistics.save(), self._peers.save(processes)
         return msgspec.msgpack.encode(
-            _SavedState(_STATE_VERSION, cpu_times, identities, killed_pids)
+            _SavedState(_STATE_VERSION, cpu_times, identities, killed_pids, start_times, peers)
         )
 
-    def restore(self, data: bytes) -> None:
+    def restore(self, data: bytes, scratch_directory: str) -> None:
         try:
             state = msgspec.msgpack.decode(data, type=_SavedState)
         except msgspec.DecodeError as error:
@@ -63,6 +77,9 @@ class ObservedCalls:
             )
         self._clocks.restore(state.cpu_times)
         self._identities.restore(state.identities)
+        self._statistics.restore(state.start_times)
+        self._peers.restore(state.socket_peers)
+        self._scratch_directory = scratch_directory
         self.killed_pids = set(state.killed_pids)
 
     def forget_thread(self, tid: int) -> None:
@@ -80,6 +97,16 @@ class ObservedCalls:
         number, pid, tid = registers.call_number, tracee.pid, tracee.tid
         if number in STATUS_CALLS:
             tracee.exit_handler = functools.partial(self._identities.adjust_result, tid)
+        elif number in LISTING_CALLS:
+            if self._identities.is_listing_changed(tid, registers.get_int_argument(0)):
+                tracee.exit_handler = functools.partial(self._identities.adjust_listing, tid)
+        elif number in PEER_CALLS:
+            tracee.exit_handler = self._peers.create_exit_handler(tid, registers)
+        elif number == Call.WAIT4:
+            tracee.exit_handler = functools.partial(self._clocks.adjust_child_usage, tid)
+        elif file_calls.is_reading_open(registers):
+            with contextlib.suppress(OSError):  # The call itself fails with an invalid address.
+                self._open_corrected_file(tracee, registers)
         elif number in file_calls.WRITING_CALLS:
             tracee.exit_handler = functools.partial(file_calls.check_write, tid)
         elif number in file_calls.SIZED_CALLS:
@@ -98,6 +125,23 @@ class ObservedCalls:
             info_address = waits.get_scratch_address(registers) + ptrace.SIGNAL_INFO_BYTES
             ptrace.write_registers(tid, registers.replace_arguments((signal_set, info_address)))
             tracee.exit_handler = functools.partial(self._filter_accepted_signal, tracee, address)
+
+    def _open_corrected_file(self, tracee: Tracee, registers: Registers) -> None:
+        tid, address = tracee.tid, registers.arguments[file_calls.get_path_index(registers)]
+        text = self._statistics.read_corrected(tracee.pid, tid, file_calls.read_text(tid, address))
+        if text is None:
+            return
+        path = os.fsencode(f"{self._scratch_directory}/.stat-{tid}")
+        arguments = file_calls.replace_path(tid, registers, path)
+        with open(path, "wb") as file:
+            file.write(text)
+
+        def remove_file(registers: Registers) -> int:
+            os.unlink(path)
+            return registers.result
+
+        tracee.replace_arguments(registers, arguments)
+        tracee.exit_handler = remove_file
 
     def _record_signal(self, sender_pid: int, registers: Registers) -> int:
         if registers.result == 0:

@@ -69,6 +69,13 @@ class SignalFilter:
             own_info = entries.pop(number)
         return own_info if is_from_outside(info) else info
 
+    def is_continued_from_outside(self, pid: int, tid: int) -> bool:
+        """Return whether the stopped `tid` has a pending SIGCONT that is not the program's."""
+        return signal.SIGCONT not in self._undelivered.get(pid, {}) and any(
+            get_signal_number(info) == signal.SIGCONT and is_from_outside(info)
+            for info in ptrace.read_queued_signals(tid, is_shared=True)
+        )
+
     def read_pending(self, pid: int, tid: int, is_shared: bool) -> list[bytes]:
         """Return the program's signals in the queue of the stopped `tid`, or of its process."""
         entries = self._undelivered.get(pid, {}) if is_shared else {}

@@ -97,6 +97,11 @@ class Tracee:
             self.wait = Wait(waits.find_deadline(self.pid, registers, has_started=False))
             self._substitution = _Substitution(registers)
 
+    def replace_arguments(self, registers: Registers, arguments: tuple[int, ...]) -> None:
+        """At the entry of a call, change its arguments until its exit."""
+        self._substitution = _Substitution(registers)
+        ptrace.write_registers(self.tid, registers.replace_arguments(arguments))
+
     def record_wait(self, registers: Registers) -> Wait | None:
         """Return the wait that the stop has interrupted, if the kernel cannot restart it alone."""
         number, error_number = registers.call_number, -registers.result

@@ -29,6 +29,7 @@ CallPolicy = Callable[[int, Registers, int], str | None]
 
 EXECUTION_FAILURE_CODE = 127
 _EXIT_POLL_SECONDS = 0.05  # The exit of a main thread before its other threads sends no SIGCHLD.
+_CONTINUATION_DESCRIPTION = "was stopped by the program, and continued by SIGCONT from outside"
 _SIG_IGN_ACTION = struct.pack("4Q", 1, 0, 0, 0)
 
 
@@ -50,7 +51,7 @@ class Refused:
 
 @dataclass(frozen=True)
 class Killed:
-    """A descendant of a started process has died of a SIGKILL that the program did not send."""
+    """A signal from outside that cannot be dropped has ended or continued a process."""
 
     pid: int
     description: str = "was killed from outside with SIGKILL, as for lack of memory"
@@ -180,9 +181,12 @@ class Tracer:
         """Return the CPU times and the file identities of the frozen trees."""
         return self._calls.save(saved_directories)
 
-    def restore_state(self, data: bytes) -> None:
-        """Continue `save_state`'s values, once all descriptors, mappings and files exist again."""
-        self._calls.restore(data)
+    def restore_state(self, data: bytes, scratch_directory: str) -> None:
+        """Continue `save_state`'s values, once all descriptors, mappings and files exist again.
+
+        `scratch_directory` is a saved directory, in which the tracer creates files for the program.
+        """
+        self._calls.restore(data, scratch_directory)
 
     def _hold_threads(self, timeout_seconds: float) -> None:
         deadline = time.monotonic() + timeout_seconds
@@ -192,7 +196,7 @@ class Tracer:
                 raise RetryError(description)
             for event in self._events:  # The caller must handle these before any capture.
                 if isinstance(event, Killed):
-                    raise RetryError(f"process {event.pid} has been killed from outside")
+                    raise RetryError(f"process {event.pid} {event.description}")
             # A thread in vfork cannot stop before its child has called exec.
             running_pids = self._list_running_pids()
             for tracee in list(self._tracees.values()):
@@ -305,7 +309,9 @@ class Tracer:
         tid, event, number = tracee.tid, status >> 16, os.WSTOPSIG(status)
         tracee.is_interrupted = tracee.is_held = False
         if event == Event.STOP:
-            tracee.is_group_stopped = number != signal.SIGTRAP
+            was_stopped, tracee.is_group_stopped = tracee.is_group_stopped, number != signal.SIGTRAP
+            if was_stopped and self._signals.is_continued_from_outside(tracee.pid, tid):
+                self._events.append(Killed(tracee.pid, _CONTINUATION_DESCRIPTION))
             self._handle_event_stop(tracee)
         elif event == Event.SECCOMP:
             self._handle_seccomp_stop(tracee)
@@ -390,12 +396,16 @@ class Tracer:
         if tracee.continue_call(registers) and own_info is not None and has_handler(tid, number):
             tracee.restore_registers()
             tracee.wait = None
-        if ptrace.read_queued_signals(tid, is_shared=True):
+        if own_info is None or ptrace.read_queued_signals(tid, is_shared=True):
             self._interrupt_other_threads(tracee)
         self._resume(tracee, 0 if own_info is None else number)
 
     def _interrupt_other_threads(self, tracee: Tracee) -> None:
-        """`tracee` may take a signal that has woken another thread, which then has no stop."""
+        """`tracee` may take a signal that has woken another thread, which then has no stop.
+
+        That signal can also arrive while `tracee` leaves its stop. After an interrupt, the tracer
+        sees the exit of the other thread's call.
+        """
         for other in self._tracees.values():
             if other.pid == tracee.pid and not (other is tracee or other.is_held):
                 with contextlib.suppress(ProcessLookupError):

@@ -82,8 +82,8 @@ def get_field(info: str, name: str) -> str:
     return value
 
 
-def poll_events(descriptor: int) -> int:
+def poll_events(descriptor: int, mask: int = select.POLLIN) -> int:
     """Return the events of poll(2) that `descriptor` has now."""
     poller = select.poll()
-    poller.register(descriptor, select.POLLIN)
+    poller.register(descriptor, mask)
     return sum(events for _, events in poller.poll(0))

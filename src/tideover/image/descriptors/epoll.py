@@ -7,6 +7,7 @@ import select
 import struct
 from collections import Counter
 
+from tideover.errors import RetryError
 from tideover.image import arch
 from tideover.image.descriptors.base import DescriptorInspection, OpenDescription, poll_events
 from tideover.image.errors import refuse_object
@@ -28,6 +29,7 @@ from tideover.tracing.stopped import StoppedThread
 
 _TARGET_LINE = re.compile(r"^tfd:\s+(\d+) events:\s+(\w+) data:\s+(\w+) .* ino:(\w+)", re.MULTILINE)
 _KCMP_EPOLL_TFD, _EPOLL_CTL_ADD = 7, 1
+_POLL_MASK = 0x7FFF
 
 
 def inspect_description(description: OpenDescription, inspection: DescriptorInspection) -> bool:
@@ -37,10 +39,22 @@ def inspect_description(description: OpenDescription, inspection: DescriptorInsp
 def save_descriptions(
     descriptions: list[OpenDescription], inspection: DescriptorInspection
 ) -> list[Epoll]:
-    return [
-        Epoll(_save_targets(item, inspection), bool(poll_events(item.descriptor) & select.POLLIN))
-        for item in descriptions
+    return [_save_instance(item, inspection) for item in descriptions]
+
+
+def _save_instance(description: OpenDescription, inspection: DescriptorInspection) -> Epoll:
+    """The kernel shows whether an instance has an unread event, but not for which target."""
+    targets = _save_targets(description, inspection)
+    has_events = bool(poll_events(description.descriptor) & select.POLLIN)
+    ready_masks = [
+        target.events
+        for target in (targets if has_events else ())
+        if (mask := target.events & _POLL_MASK)
+        and poll_events(inspection.descriptions[target.description].descriptor, mask)
     ]
+    if len(ready_masks) > 1 and any(mask & select.EPOLLET for mask in ready_masks):
+        raise RetryError(f"{description.label} has an unread edge-triggered epoll event")
+    return Epoll(targets, has_events)
 
 
 def _save_targets(epoll: OpenDescription, inspection: DescriptorInspection) -> list[EpollTarget]:

@@ -11,6 +11,7 @@ from tideover.image.files import KERNEL_DIRECTORIES, get_descriptor_path
 from tideover.image.records import OpenFile
 from tideover.image.state import Restoration
 from tideover.support.libc import Call, call_kernel
+from tideover.tracing.process_statistics import STATISTICS_PATH
 
 # /dev/null, zero, full, random and urandom.
 _STATELESS_DEVICES = {os.makedev(1, minor) for minor in (3, 5, 7, 8, 9)}
@@ -61,7 +62,9 @@ def _save_position(description: OpenDescription, inspection: DescriptorInspectio
     if path.startswith(KERNEL_DIRECTORIES):
         # The kernel generates these files, and would not continue with the same text.
         is_read = position and not is_directory
-        if not os.path.lexists(path) or (is_read and not _is_at_end(description, position)):
+        is_unread_status = not position and STATISTICS_PATH.fullmatch(path)  # It must be corrected.
+        is_unfinished = is_unread_status or (is_read and not _is_at_end(description, position))
+        if is_unfinished or not os.path.lexists(path):
             raise RetryError(f"{description.label} is reading {os.fsdecode(path)}")
         if is_read:
             return None
