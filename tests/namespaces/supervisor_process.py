@@ -6,6 +6,7 @@ import pickle
 import select
 import socket
 import sys
+import time
 
 from tests.filesystem.channel import receive_object, send_object
 from tests.filesystem.memory_storage import run_memory_server
@@ -14,6 +15,7 @@ from tideover.errors import TideoverError
 from tideover.sandbox.sandbox import enter_sandbox
 from tideover.support.address_space import get_first_runtime_descriptor
 from tideover.support.channel import create_socket_pair
+from tideover.tracing import safe_points
 
 FREEZE_TIMEOUT_SECONDS = 200
 PR_SET_DUMPABLE = 4
@@ -49,6 +51,10 @@ class Requests:
         while not select.select([self._server_events], [], [], 0.01)[0]:
             self.events += self.tracer.handle_events()
         return receive_object(self._server_events)[0][1]
+
+    def slow_down_steps(self):
+        is_step_signal = safe_points.is_step_signal
+        safe_points.is_step_signal = lambda info: time.sleep(0.001) or is_step_signal(info)
 
     def evaluate(self, expression):
         return eval(expression)

@@ -60,6 +60,17 @@ def test_thread_is_never_frozen_in_the_vdso(driver, action, clock):
     assert read_signal_sets() == expected_sets
 
 
+def test_freeze_ends_if_the_steps_out_of_the_vdso_are_slower_than_the_clocks_tick(driver):
+    """The vDSO reads the clock again if the kernel has updated it meanwhile."""
+    driver.call("slow_down_steps")
+    pid = driver.start_expressions()
+    addresses = procfs.find_vdso(driver.list_ranks()[0].pid)
+    driver.write_line("print(0) or min(iter(time.monotonic, None))")
+    driver.read_value()
+    for _ in range(20):
+        assert driver.freeze_and_thaw()[pid][pid].instruction_pointer not in addresses
+
+
 def test_stopped_child_asks_for_a_retry_and_stays_stopped(driver):
     driver.start_expressions("child = subprocess.Popen(['sleep', 'infinity'])")
     driver.evaluate("child.send_signal(signal.SIGSTOP), os.waitpid(child.pid, os.WUNTRACED)")

@@ -42,17 +42,24 @@ class VdsoExit:
 
     Attributes:
         was_trap_ignored: Whether SIGTRAP was ignored, which the first step resets.
+        is_looping: The vDSO starts again whenever the kernel updates the clock, so on a loaded
+            machine single steps may never get to its end.
     """
 
     def __init__(self, tid: int, addresses: range) -> None:
         self._tid, self._addresses = tid, addresses
+        self.is_looping, self._visited_addresses = False, set[int]()
         self._signal_mask = ptrace.read_signal_mask(tid)
         self.was_trap_ignored = bool(int(procfs.read_status(tid)["SigIgn"], 16) & _TRAP_BIT)
         # A step's SIGTRAP resets the handler if it is blocked.
         ptrace.write_signal_mask(tid, self._signal_mask & ~_TRAP_BIT)
 
     def is_finished(self) -> bool:
-        return ptrace.read_registers(self._tid).instruction_pointer not in self._addresses
+        """Call once after each step. The steps end outside the vDSO, or when it `is_looping`."""
+        address = ptrace.read_registers(self._tid).instruction_pointer
+        self.is_looping = address in self._visited_addresses
+        self._visited_addresses.add(address)
+        return self.is_looping or address not in self._addresses
 
     def restore_signal_mask(self) -> None:
         ptrace.write_signal_mask(self._tid, self._signal_mask)

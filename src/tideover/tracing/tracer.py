@@ -29,6 +29,7 @@ CallPolicy = Callable[[int, Registers, int], str | None]
 
 EXECUTION_FAILURE_CODE = 127
 _EXIT_POLL_SECONDS = 0.05  # The exit of a main thread before its other threads sends no SIGCHLD.
+_VDSO_LOOP_SECONDS = 0.001
 _CONTINUATION_DESCRIPTION = "was stopped by the program, and continued by SIGCONT from outside"
 _SIG_IGN_ACTION = struct.pack("4Q", 1, 0, 0, 0)
 
@@ -385,6 +386,10 @@ class Tracer:
             is_step = safe_points.is_step_signal(info)
             if not is_step or steps.is_finished():
                 self._vdso_exits.pop(tid).restore_signal_mask()
+            if is_step and steps.is_looping:  # The freeze interrupts it again, somewhere else.
+                ptrace.send_request(Request.CONT, tid)
+                time.sleep(_VDSO_LOOP_SECONDS)
+                return
             if is_step:
                 self._resume(tracee)
                 return
