@@ -7,7 +7,7 @@ Parameters:
     Description: The zone of all machines. Traffic inside a zone is free.
   ImageId:
     Type: AWS::EC2::Image::Id
-    Description: Amazon Linux 2023 for x86-64, or an image made from it. A job needs the same one throughout.
+    Description: Amazon Linux 2023 for x86-64, or an image made from it. It needs user namespaces and /dev/fuse. A job needs the same one throughout.
   InstanceTypes:
     Type: String
     AllowedPattern: "[a-z0-9.-]+(,[a-z0-9.-]+){3}"
@@ -209,6 +209,7 @@ Resources:
             StateDirectory=tideover
             EnvironmentFile=/etc/tideover.env
             ExecStartPre=-+/usr/bin/dnf install --assumeyes python3.11
+            ExecStartPre=-+/usr/sbin/modprobe fuse
             ExecStart=/usr/local/bin/tideover-machine serve
             TimeoutStartSec=600
             Restart=on-failure

@@ -2,7 +2,8 @@
 # The start-up script of a Spot VM that gcp-request.sh creates. It runs at every boot.
 #
 # The image has tideover, the user `tideover`, and /opt/job with the program, its tideover.toml
-# (the store, the token file and the provisioning commands) and both scripts.
+# (the store, the token file and the provisioning commands) and both scripts. Run
+# `tideover doctor` as that user when you build it: Ubuntu 24.04 restricts user namespaces.
 set -eu
 read_attribute() {
     curl --silent --show-error --fail --retry 10 --noproxy '*' -H 'Metadata-Flavor: Google' \
@@ -17,6 +18,7 @@ run_id=$(read_attribute run-id)
 systemd-run --unit tideover --uid tideover --working-directory /opt/job \
     --property 'After=network-online.target remote-fs.target' \
     --property KillMode=mixed --property TimeoutStopSec=120 --property OOMPolicy=continue \
+    --property 'ExecStartPre=-+/usr/sbin/modprobe fuse' \
     --property 'ExecStopPost=+/usr/bin/systemctl poweroff --no-block' \
     tideover agent --node-id "$node_id" --run-id "$run_id" --notice 30s \
     --notice-source gcp --metadata-url "http://$metadata_host" heat.py

@@ -1,6 +1,7 @@
 # One agent per machine. A Deployment replaces a pod as soon as its eviction begins. A Job would
 # wait for the old pod to end if it has a podFailurePolicy, and for a back-off of minutes anyway.
 #
+#   kubectl label namespace default pod-security.kubernetes.io/enforce=privileged
 #   kubectl create secret generic tideover --from-file=token
 #   kubectl apply -f kubernetes.yaml
 #
@@ -22,7 +23,9 @@ spec:
       # Equal to --notice, and no longer than the cloud grants a pod: 15 s on GKE's Spot VMs, and
       # up to 120 s on EC2 with a handler that drains the node.
       terminationGracePeriodSeconds: 15
-      nodeSelector: {topology.kubernetes.io/zone: zone-a} # Traffic between zones is billed.
+      nodeSelector:
+        topology.kubernetes.io/zone: zone-a # Traffic between zones is billed.
+        node.kubernetes.io/instance-type: c6a.24xlarge # All nodes need the same CPU type.
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -32,8 +35,11 @@ spec:
         - name: agent
           image: registry.example.com/lab/heat:1 # Has tideover, kubectl and the program.
           command: [tideover, agent]
-          args: [--nodes=64, --ranks-per-node=48, --cpu-level=x86-64-v3, --notice=15s, --run-id=1,
-                 --store=/runs, --work-directory=/scratch, --cache-memory=80GiB, /opt/model/heat.py]
+          args: [--nodes=64, --ranks-per-node=48, --notice=15s, --run-id=1,
+                 --store=/runs, --work-directory=/scratch, --cache-memory=80GiB, heat.py]
+          workingDir: /opt/model # The program's run directory shows these files.
+          # The ranks' sandbox needs namespaces and /dev/fuse, on Linux 5.14 or later.
+          securityContext: {privileged: true, runAsUser: 0}
           env:
             - name: TIDEOVER_TOKEN
               valueFrom: {secretKeyRef: {name: tideover, key: token}}
@@ -50,14 +56,11 @@ spec:
           volumeMounts:
             - {name: store, mountPath: /runs}
             - {name: scratch, mountPath: /scratch}
-            - {name: shared-memory, mountPath: /dev/shm}
       volumes:
         - name: store
           persistentVolumeClaim: {claimName: runs} # ReadWriteMany
         - name: scratch
           emptyDir: {}
-        - name: shared-memory # The default has 64 MiB.
-          emptyDir: {medium: Memory}
 ---
 apiVersion: v1
 kind: ServiceAccount

@@ -2,7 +2,10 @@
 # Runs a job across as many allocations as it needs. The last node is a spare.
 #
 #   export TIDEOVER_STORE=/shared/runs TIDEOVER_JOB=heat TIDEOVER_TOKEN_FILE=~/token
-#   sbatch --nodes 65 --time 24:00:00 slurm.sbatch --ranks-per-node 48 heat.py
+#   sbatch --nodes 65 --time 24:00:00 slurm.sbatch --ranks-per-node 48 ./model in.nml
+#
+# The compute nodes need Linux 5.14, user namespaces and /dev/fuse. `srun tideover doctor` tests a
+# partition, and prints what its administrator has to change.
 #
 # The arguments go to `tideover agent`. If the partition preempts, pass its GraceTime as --notice.
 # The next allocation gets this one's name, nodes, time, partition, account and QOS; put other

@@ -10,6 +10,8 @@ from tests.harness.commands import PYTHON, TIDEOVER, poll_until, require_precond
 from tests.harness.model import WAIT_FOR_GATE
 from tests.harness.operations import read_messages
 
+pytestmark = pytest.mark.usefixtures("kernel_support")
+
 AUDITED_AGENT = Path(__file__).with_name("programs") / "audited_agent.py"
 WRITE_FILES = """
 if step % 10 == 1:
@@ -65,22 +67,11 @@ def test_takeover_rollback_and_finish(job):
     assert_no_blocking_call(job)
 
 
-def test_failure_of_a_compiled_model(job):
-    abort = 'if (step == 15) fputs("NaN", fopen("dump", "w")), MPI_Abort(MPI_COMM_WORLD, 3);'
-    build_model(job, "c", step=abort)
-    agents = [start_agent(job, "--exec", job.root / "model") for _ in range(2)]
-
-    assert [agent.wait() for agent in agents] == [1, 1], read_messages(agents)
-    assert "failures/1" in read_messages(agents)
-    assert_no_blocking_call(job)
-
-
-@pytest.mark.usefixtures("kernel_support")
 def test_start_and_failure_of_a_sandbox(job):
     abort = 'if (step == 15) fputs("NaN", fopen("dump", "w")), MPI_Abort(MPI_COMM_WORLD, 3);'
     build_model(job, "c", step=abort)
     model = (job.root / "model").rename(job.directory / "model")
-    agents = [start_agent(job, "--sandbox", "--exec", model) for _ in range(2)]
+    agents = [start_agent(job, model) for _ in range(2)]
 
     assert [agent.wait() for agent in agents] == [1, 1], read_messages(agents)
     assert "failures/1" in read_messages(agents)

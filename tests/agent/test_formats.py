@@ -12,9 +12,9 @@ from hypothesis import strategies as st
 
 from tideover.agent.connections import framing
 from tideover.agent.connections.framing import MAX_FRAME_BYTES, ProtocolError, encode_frame
+from tideover.checkpoint.piece import PieceLabel, PieceReader, PieceWriter, compute_piece_bound
 from tideover.errors import CorruptDataError
 from tideover.protocol import messages
-from tideover.rank.piece import PieceLabel, PieceReader, PieceWriter
 
 repeatable = settings(deadline=None, derandomize=True, database=None)
 DECODER = msgspec.msgpack.Decoder(messages.ControlMessage)
@@ -28,7 +28,7 @@ control_messages = st.one_of(
     st.builds(messages.LinkFailure, st.text(), st.none() | epochs, st.none() | st.text()),
     st.builds(
         messages.Plan,
-        st.builds(messages.PlanHeader, launch_id=st.text(), position=st.none() | st.text()),
+        st.builds(messages.PlanHeader, position=st.none() | st.text()),
         st.lists(st.none() | routes, max_size=5).map(tuple),
     ),
     st.builds(
@@ -38,7 +38,7 @@ control_messages = st.one_of(
         upload_bytes_per_second=st.none() | st.floats(allow_nan=False),
     ),
 )
-labels = st.builds(PieceLabel, st.text(), st.text(), integers)
+labels = st.builds(PieceLabel, st.text(), st.text(), integers, integers)
 
 
 def read_stream(parts):
@@ -109,29 +109,21 @@ def test_oversized_frame_is_refused_from_its_header(length):
     assert (received, type(error)) == ([], ProtocolError)
 
 
-class BytesSection:
-    def __init__(self, data):
-        self.data, self.byte_count = data, len(data)
-
-    def write_to(self, buffer):
-        buffer[: self.byte_count] = self.data
-
-
-def write_piece(label, step=1, output=b"output", state=b"state", partial_line=b"", filler=0):
-    writer = PieceWriter(label, step, BytesSection(output), BytesSection(state), partial_line)
-    buffer = memoryview(bytearray([filler]) * writer.byte_count)
-    writer.write_to(buffer)
-    return buffer
+def write_piece(label, step=1, image=b"image", pages=b"pages", filler=0):
+    buffer = memoryview(bytearray([filler]) * compute_piece_bound(len(image), len(pages)))
+    writer = PieceWriter(buffer, label, step)
+    writer.add_section("image", image)
+    writer.add_section("pages", pages)
+    return buffer[: writer.finish()]
 
 
 @repeatable
-@given(labels, integers, st.binary(max_size=200), st.binary(max_size=200), st.binary())
-def test_piece_round_trips_and_ignores_old_buffer_contents(label, step, output, state, line):
-    piece = write_piece(label, step, output, state, line)
+@given(labels, integers, st.binary(max_size=200), st.binary(max_size=200))
+def test_piece_round_trips_and_ignores_old_buffer_contents(label, step, image, pages):
+    piece = write_piece(label, step, image, pages)
     reader = PieceReader(piece, label)
-    assert (reader.header.step, reader.header.partial_line) == (step, line)
-    assert (reader.output, reader.state) == (output, state)
-    assert piece == write_piece(label, step, output, state, line, filler=255)
+    assert (reader.step, reader.sections) == (step, {"image": image, "pages": pages})
+    assert piece == write_piece(label, step, image, pages, filler=255)
 
 
 @repeatable
@@ -152,9 +144,9 @@ def test_piece_of_another_length_is_refused(label, data):
 
 @repeatable
 @given(labels, st.data())
-def test_damaged_piece_is_refused_or_keeps_its_label(label, data):
+def test_damaged_piece_is_refused_or_keeps_its_bounds(label, data):
     """The digest protects the contents. The reader only must not fail in another way."""
     piece = write_piece(label)
     piece[data.draw(st.integers(0, len(piece) - 1))] ^= data.draw(st.integers(1, 255))
     with contextlib.suppress(CorruptDataError):
-        assert PieceReader(piece, label).header.label == label
+        assert sum(map(len, PieceReader(piece, label).sections.values())) < len(piece)

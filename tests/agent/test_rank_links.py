@@ -1,6 +1,6 @@
 from unittest.mock import Mock
 
-from tideover.agent.ranks.rank_links import RankLinks
+from tideover.agent.sandboxes.rank_links import RankLinks
 from tideover.protocol.messages import Plan, PlanHeader, Route
 
 GENERATION = (1, 0, 1)

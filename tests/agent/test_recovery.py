@@ -14,7 +14,7 @@ from tideover.agent.cache.transfers import Transfers
 from tideover.agent.connections.control import ControlConnections
 from tideover.agent.connections.handshake import Credentials
 from tideover.agent.connections.network import Network
-from tideover.agent.ranks.rank_supervisor import RankSupervisor
+from tideover.agent.sandboxes.instances import Instances
 from tideover.agent.tasks import Tasks
 from tideover.listener import create_listener
 from tideover.protocol import events
@@ -51,39 +51,21 @@ def test_spare_reserves_the_bundles_that_the_budget_allows(
         cache=BundleCache(pool, submit=None),
         tasks=SimpleNamespace(start=asyncio.run),
     )
-    supervisor = RankSupervisor(context, fork_server=None, print_lines=None)
+    supervisor = Instances(context, print_lines=None, print_error_text=None)
     for group_bytes in (0, 3 * PIECE_BYTES, 4 * PIECE_BYTES):
         supervisor.reserve_buffers(group_bytes)
     assert pool.memory_bytes == buffer_count * get_capacity(PIECE_BYTES)
 
 
-@pytest.mark.parametrize(("example", "module"), [("stencil", "numba"), ("acc", "scipy.ndimage")])
-def test_preloading_starts_no_thread(example, module):
+def test_preloading_starts_no_thread():
     script = (
-        "import os, sys\n"
-        "from tideover.agent.main import Program, preload_modules\n"
-        f"preload_modules(Program('tideover.examples.{example}', True, ()))\n"
-        f"print('{module}' in sys.modules, len(os.listdir('/proc/self/task')))"
+        "import os\n"
+        "from tideover.agent.main import preload_modules\n"
+        "preload_modules()\n"
+        "print(len(os.listdir('/proc/self/task')))"
     )
     environment = {**os.environ, "OPENBLAS_NUM_THREADS": "1"}
-    output = subprocess.check_output([sys.executable, "-c", script], env=environment)
-    assert output == b"True 1\n"
-
-
-def test_random_seed_compiles_after_the_preload():
-    script = (
-        "import random\n"
-        "from tideover.agent.main import Program, preload_modules\n"
-        "from tideover.rank.global_generators import seed_default_generators\n"
-        "preload_modules(Program('tideover.examples.stencil', True, ()))\n"
-        "seed_default_generators('job', 0)\n"
-        "import numba\n"
-        "def draw():\n"
-        "    random.seed(1)\n"
-        "    return random.random()\n"
-        "print(numba.njit(draw)() == numba.njit(draw)())"
-    )
-    assert subprocess.check_output([sys.executable, "-c", script]) == b"True\n"
+    assert subprocess.check_output([sys.executable, "-c", script], env=environment) == b"1\n"
 
 
 def test_transfer_time_is_that_of_the_largest_held_bundle():

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from tideover.agent.ranks.slowdown import SlowdownMeter, StepMark
+from tideover.agent.sandboxes.slowdown import SlowdownMeter, StepMark
 
 
 class SteppingJob:

@@ -94,7 +94,7 @@ def test_upload_without_a_rate_probes_the_store_and_leaves_no_probe(tmp_path, mo
     async def run():
         return await upload_and_fetch(context, await capture_bundle(context.cache))
 
-    for module in ("node.cache.store_transfer", "store.upload_window"):
+    for module in ("agent.cache.store_transfer", "store.upload_window"):
         monkeypatch.setattr(f"tideover.{module}.PART_SIZE", PART_BYTES)
     context = create_context(tmp_path)
     context.store.put = put = Mock(wraps=context.store.put)

@@ -2,13 +2,10 @@
 
 from pathlib import Path
 
-import pytest
-
 from tests.harness.mounts import UNSHARE
 from tests.harness.operations import require_success
 
 
-@pytest.mark.xfail(reason="K17: only known libraries are pinned or compared", strict=False)
 def test_library_that_selects_other_code_after_a_resume_is_exact_or_stops_the_job(job):
     """The library reads /proc/cpuinfo, and the last step is the first to call it."""
     (job.directory / "kernel.c").write_text("""

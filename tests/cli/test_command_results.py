@@ -2,13 +2,11 @@
 
 import signal
 import time
-from textwrap import dedent
 
 import numpy as np
 import pytest
 
 from tests.harness.commands import (
-    PYTHON,
     TIDEOVER,
     TIMEOUT_SECONDS,
     poll_until,
@@ -58,18 +56,15 @@ def test_successful_stop_ends_resumed_job(job, is_before_resume):
 def test_logs_has_lines_of_step_that_failed_before_resume(job, stream):
     job.write_program(
         step=f"""
-        if step == 20:
-            try:
-                np.load("forcing.npy")
-            except OSError:
-                print("cannot read forcing.npy", file={stream}, flush=True)
-                raise
+        if step == 20 and not gate.is_released():
+            print("the service is down", file={stream}, flush=True)
+            raise OSError
         print("result of step", step)
         """,
         step_count=25,
     )
     require_precondition(job.start_model().wait() == 1, "step 20 fails")
-    np.save(job.directory / "forcing.npy", [1])
+    job.gates.release()
     require_success(job.start_model(), "the command succeeds")
     text = job.try_command("logs").stdout
     assert text.count("result of step 20") == 2
@@ -110,41 +105,6 @@ def test_export_has_every_entry_with_dataclass_key(job, sink_index):
 
 
 @pytest.mark.parametrize(
-    "label",
-    [
-        pytest.param("", id="unlabelled_time"),
-        pytest.param("seconds", id="control"),
-    ],
-)
-def test_verify_finds_wrong_printed_mean_beside_printed_time(job, label):
-    """The restart files omit `total`, so a restart changes the printed mean."""
-    source = f"""
-        import time
-        from pathlib import Path
-        from mpi4py import MPI
-        from tideover import client
-
-        start_time, total = time.time(), 0.0
-        directory = client.get_restart_directory()
-        step = int(Path(directory, "step").read_text()) if directory else 0
-        while step < 20:
-            step += 1
-            total += step
-            if step % 10 == 0:
-                print(step, total / 10, flush=True)
-                total = 0.0
-            if directory := client.begin_checkpoint(step, step == 20):
-                Path(directory, "step").write_text(str(step))
-                client.end_checkpoint()
-        print("%.9f" % (time.time() - start_time), "{label}")
-        """
-    (job.directory / "model.py").write_text(dedent(source))
-    command = job.start_process(TIDEOVER, "verify", "--exec", PYTHON, "model.py")
-    command.wait(4 * TIMEOUT_SECONDS)
-    assert command.stdout.startswith("NOT SAFE")
-
-
-@pytest.mark.parametrize(
     "options",
     [
         pytest.param(["--final-state"], id="final_state"),
@@ -182,7 +142,7 @@ def test_drain_does_not_report_suspended_node_as_exited(job, has_fault):
     require_precondition(job.wait_for_step(job.read_status().step + 50), "the job runs")
     is_running = any(item.id == node.id for item in job.read_status().nodes)
     message = f"drain printed {drain.stdout!r}, but {job.read_status()}"
-    assert not (drain.poll() == 0 and is_running), message
+    assert not (drain.process.poll() == 0 and is_running), message
 
 
 @pytest.mark.parametrize("has_fault", [True, False], ids=["fault", "control"])

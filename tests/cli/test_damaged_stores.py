@@ -54,7 +54,8 @@ def test_job_is_deleted_from_a_full_store(job, is_fresh):
     job.write_program(step_count=5)  # The next job must fit into the room that becomes free.
     command = delete_job(job, is_fresh)
     assert command.returncode == 0, command.describe_result()
-    assert job.read_status().state == ("finished" if is_fresh else None)
+    status = job.read_status()
+    assert (status and status.state) == ("finished" if is_fresh else None)
 
 
 def test_silence_on_a_full_store_is_no_proof_that_the_job_has_ended(job):

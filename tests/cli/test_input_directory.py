@@ -17,15 +17,18 @@ def test_job_with_own_module_in_input_directory_survives_reclaim(job, writes_byt
     job.assert_output(launcher, expected)
 
 
-@pytest.mark.parametrize(("added_name", "exit_code"), [("slurm-12.out", 0), ("forcing.txt", 1)])
-def test_only_a_log_may_be_added_to_the_input_directory(job, added_name, exit_code):
+@pytest.mark.parametrize(
+    ("changed_name", "exit_code"), [("slurm-9.out", 0), ("slurm-12.out", 0), ("forcing.txt", 1)]
+)
+def test_only_a_log_may_change_in_the_input_directory(job, changed_name, exit_code):
+    (job.directory / "forcing.txt").write_text("0\n")
     job.write_program(step_count=3)
     arguments = (TIDEOVER, "run", "--store", job.store_location, "--input", ".", "model.py", 0)
     command = job.start_process("sh", "-c", 'exec "$@" > slurm-9.out 2>&1', "sh", *arguments)
     assert command.wait() == 0
-    (job.directory / added_name).write_text("1\n")
+    (job.directory / changed_name).write_text("1\n")
 
     command = job.start_process(*arguments)
 
     assert command.wait() == exit_code, command.describe_result()
-    assert (added_name in command.stderr) == bool(exit_code)
+    assert (changed_name in command.stderr) == bool(exit_code)

@@ -6,7 +6,6 @@ from pathlib import Path
 import pytest
 import typer
 
-from tideover.agent.startup.program import Program
 from tideover.cli.configuration import read_defaults
 from tideover.cli.main import app, main
 from tideover.launcher import launcher
@@ -55,10 +54,10 @@ def get_error(invoke, capfd):
 def test_arguments_after_the_program_belong_to_it(get_settings):
     node = get_settings("--nodes 3 model.py --nodes 9 -m -- --help").node
     arguments = ("--nodes", "9", "-m", "--", "--help")
-    assert node.program == Program(str(Path("model.py").absolute()), False, arguments)
+    assert node.program.arguments == (str(Path("model.py").absolute()), *arguments)
     assert (node.parameters.group_count, node.job_name) == (3, "model")
     node = get_settings("-m package.module --job other").node
-    assert node.program == Program("package.module", True, ("--job", "other"))
+    assert node.program.arguments == ("-m", "package.module", "--job", "other")
     assert node.job_name == "module"
 
 
@@ -161,15 +160,15 @@ def test_invalid_variable_is_named(get_error, monkeypatch, name, value, expected
 def test_file_takes_flags_any_case_and_home_paths(get_settings, monkeypatch, tmp_path):
     monkeypatch.setenv("HOME", str(tmp_path))
     Path("tideover.toml").write_text(
-        'ignore-divergence = true\ntakeover = "LIVE"\nstore-interval = "Auto"\n'
+        'reset-connections = true\nbind-to = "NONE"\nstore-interval = "Auto"\n'
         'token-file = "~/token"\ninput = ["~/model.py"]'
     )
     node = get_settings("model.py").node
-    assert (node.is_divergence_fatal, node.parameters.takeover_method) == (False, "live")
+    assert (node.program.may_reset_connections, node.may_bind) == (True, False)
     assert node.token == (tmp_path / "token").read_text().strip()
     assert node.input_files == (str(tmp_path / "model.py"),)
-    monkeypatch.setenv("TIDEOVER_IGNORE_DIVERGENCE", "false")
-    assert get_settings("model.py").node.is_divergence_fatal
+    monkeypatch.setenv("TIDEOVER_RESET_CONNECTIONS", "false")
+    assert not get_settings("model.py").node.program.may_reset_connections
 
 
 def test_other_commands_share_common_keys_and_prefix_their_own():

@@ -9,7 +9,7 @@ import pytest
 
 from tests.harness.commands import read_files
 from tests.harness.driver import RANK_VARIABLES
-from tideover.compiled.calls.build import build_libraries
+from tideover.mpi.interface.build import build_libraries
 
 pytestmark = pytest.mark.packaging
 
@@ -40,13 +40,14 @@ def list_source_files(*git_arguments):
     return set(run_command(REPOSITORY / "src" / "tideover", "git", *git_arguments).splitlines())
 
 
+@pytest.mark.usefixtures("kernel_support")
 def test_demo_runs_from_a_wheel(tmp_path):
     run_command(tmp_path, "uv", "build", "--wheel", "--out-dir", tmp_path / "dist", REPOSITORY)
     (wheel_path,) = tmp_path.glob("dist/*.whl")
     command, names = install_package(tmp_path, wheel_path)
     assert names >= list_source_files("ls-files") - list_source_files("ls-files", "--deleted")
     # The environment has no compiler, and its client equals the one that the checkout builds.
-    script = "from tideover.compiled.calls.build import *; print(build_libraries(), end='')"
+    script = "from tideover.mpi.interface.build import *; print(build_libraries(), end='')"
     client_directory = Path(run_command(tmp_path, command.with_name("python"), "-c", script))
     assert read_files(client_directory) == read_files(build_libraries())
     temporary_directory = tmp_path / "tmp"
@@ -65,7 +66,6 @@ def test_git_url_installs_every_committed_file(tmp_path):
 
     libraries = {name for name in names if "/build/" in name}
     assert names - libraries == list_source_files("ls-tree", "-r", "--name-only", "HEAD")
-    assert sum(name.endswith("/libtideover.so") for name in libraries) == 2
-    assert sum(name.startswith("native/build/") for name in libraries) == 2
+    assert sum(name.startswith("native/build/") for name in libraries) == 1
     assert sum(name.startswith("mpi/interface/build/") for name in libraries) == 5
     assert run_command(tmp_path, command, "--version").startswith("tideover ")

@@ -1,8 +1,5 @@
 """Containers, small or memory-backed file systems and old kernels."""
 
-import errno
-import os
-import platform
 import signal
 import subprocess
 import sys
@@ -15,8 +12,7 @@ from msgspec.structs import replace
 from tests.harness.commands import TIMEOUT_SECONDS, wait_until
 from tests.launcher.fake_cluster import create_settings
 from tideover.agent.cache import capacity
-from tideover.agent.startup import file_systems, preflight
-from tideover.errors import ConfigurationError
+from tideover.agent.startup import file_systems
 
 NAMESPACES = [
     "unshare",
@@ -30,10 +26,8 @@ NAMESPACES = [
 
 
 @pytest.fixture
-def start_in_container(job):
+def start_in_container(job, kernel_support):
     """The mounts are private, and the command is process 1."""
-    if subprocess.run([*NAMESPACES, "true"]).returncode:
-        pytest.skip("user namespaces are not permitted")
     processes = []
 
     def start(setup, *arguments):
@@ -73,29 +67,10 @@ def test_process_1_reaps_orphans_and_forwards_a_notice(job, start_in_container):
     assert container.wait(TIMEOUT_SECONDS) == 75
 
 
-def test_exec_is_refused_with_a_container_s_shared_memory(start_in_container):
-    container = start_in_container(
-        "mount -t tmpfs -o size=64m shm /dev/shm", "run", "--ranks-per-node", 8, "--exec", "true"
-    )
-    assert "/dev/shm has only 67.1 MB" in container.communicate()[1]
-    assert container.returncode == 1
-
-
-def test_exec_is_refused_without_pidfd_open(monkeypatch):
-    def fail(_):
-        raise OSError(errno.ENOSYS, os.strerror(errno.ENOSYS))
-
-    monkeypatch.setattr(preflight, "open_process_descriptor", fail)
-    settings = create_settings().node
-    preflight.check_kernel(settings)
-    with pytest.raises(ConfigurationError, match=r"pidfd_open, which Linux has from 5\.3"):
-        preflight.check_kernel(replace(settings, program=replace(settings.program, model="model")))
-
-
-def test_verify_is_refused_on_the_kernel_of_rhel_8(monkeypatch):
-    monkeypatch.setattr(platform, "release", lambda: "4.18.0-553.el8_10.x86_64")
-    with pytest.raises(ConfigurationError, match=r"verify needs Linux 5\.5.*4\.18\.0"):
-        preflight.check_verification_kernel()
+def test_job_needs_no_more_than_a_container_s_shared_memory(start_in_container):
+    container = start_in_container("mount -t tmpfs -o size=64m shm /dev/shm", "run", "-n16", "true")
+    assert "finished" in container.communicate()[1]
+    assert container.returncode == 0
 
 
 def test_tmp_in_memory_is_not_the_work_directory(monkeypatch):

@@ -27,7 +27,7 @@ def test_nodes_with_a_recommendation_hold_a_warned_nodes_copies(job, start_metad
     for _ in range(3):  # The first two attempts may precede the notice.
         status = job.wait_for_step(status.committed_step + 1, "committed_step")
     commits = [record["commits"][0] for record in read_records(job) if "commits" in record]
-    levels = [item["level"] for item in commits if item.step == status.committed_step]
+    levels = [item["level"] for item in commits if item["step"] == status.committed_step]
     assert levels[0] == "memory"
     for _ in range(3):
         job.start_model_agent(*options)

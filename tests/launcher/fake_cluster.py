@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import os
 import socket
 import subprocess
+import sys
 
 import msgspec
 import uvloop
@@ -32,7 +34,9 @@ DECODER = msgspec.msgpack.Decoder(FromSupervisor)
 
 def create_settings(events=(), group_count=2, time_scale=1.0, **arguments):
     node = NodeSettings(
-        program=Program("simulation.py", False, ()),
+        program=Program(
+            target=sys.executable, arguments=("simulation.py",), launch_directory=os.getcwd()
+        ),
         parameters=Parameters(
             group_count=group_count,
             group_size=1,

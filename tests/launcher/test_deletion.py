@@ -1,16 +1,13 @@
 """A deletion needs proof that the job is not running, and is recorded before it starts."""
 
 import re
-import shutil
 import signal
 import threading
 import time
-from textwrap import dedent
 
 import pytest
 
 from tests.harness.commands import (
-    PYTHON,
     TIDEOVER,
     TIMEOUT_SECONDS,
     poll_until,
@@ -130,7 +127,7 @@ def test_unreachable_job_is_deleted_only_after_long_silence(job, has_fault):
     assert (job.store_path / "job" / "job.json").exists() == has_fault
 
 
-@pytest.mark.parametrize("method", ["start_agent", "start_launcher"], ids=["agent", "control"])
+@pytest.mark.parametrize("method", ["start_model_agent", "start_model"], ids=["agent", "control"])
 def test_importing_job_is_not_deleted(job, method):
     job.write_program(setup='state["field"] = np.arange(1e6)', step_count=10)
     arguments = ("run", "--store", job.store_location, "--job", "source", "model.py", 0)
@@ -233,44 +230,6 @@ def test_advice_after_interrupt_does_not_discard_job(job, options):
     text = launcher.stderr
     assert ("the same command resumes it" in text) == (not options)
     assert bool(re.search(r"tideover run (?!.*--fresh)", text)) == bool(options)
-
-
-@pytest.mark.parametrize("options", [["--delete-job"], []], ids=["deleted_copy", "control"])
-def test_deletion_of_copy_keeps_shared_directory_of_running_job(job, options):
-    source = """
-        import time
-        from pathlib import Path
-        from mpi4py import MPI
-        from tideover import client
-
-        directory = client.get_restart_directory()
-        step = int(Path(directory, "step").read_text()) if directory else 0
-        while step < 10**7:
-            time.sleep(0.04)
-            MPI.COMM_WORLD.Barrier()
-            step += 1
-            Path(f"progress.{MPI.COMM_WORLD.rank}").write_text(str(step))
-            if directory := client.begin_checkpoint(step, step == 10**7):
-                Path(directory, "step").write_text(str(step))
-                client.end_checkpoint()
-        """
-    (job.directory / "model.py").write_text(dedent(source))
-    shared_directory = job.root / "shared"
-    program = ("--shared-directory", shared_directory, "--exec", PYTHON, "model.py")
-    arguments = (TIDEOVER, "run", "--store", job.store_location, "--job", "job", *program)
-    job.job_commands = [launcher := job.start_process(*arguments)]
-    job.wait_for_step(10)
-    require_success(job.try_command("stop"), "stop succeeds")
-    launcher.wait()
-    backup = shutil.copytree(job.store_location, job.root / "backup")
-    stopped_step = job.read_status().step
-    job.job_commands = [job.start_process(*arguments)]
-    job.wait_for_step(stopped_step + 10)
-    require_precondition(list(shared_directory.rglob("progress.*")), "shared files exist")
-    require_success(
-        job.start_process(TIDEOVER, "clean", "--store", backup, *options), "clean succeeds"
-    )
-    assert list(shared_directory.iterdir()), "the running job's working directory was deleted"
 
 
 @with_control

@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from tests.launcher.fake_cluster import create_settings
-from tideover.agent.startup import registration
 from tideover.agent.startup.cpu_features import RECIPROCAL_KEY
 from tideover.agent.startup.runs import join_run
 from tideover.errors import ConfigurationError
@@ -154,14 +153,13 @@ def test_abandoned_run_is_closed_and_its_node_ids_are_not_reused(settings):
     assert find_next_node_index(store, tail) == 13
 
 
-def test_other_cpu_features_are_listed_with_the_supported_levels(settings, monkeypatch):
+def test_other_cpu_features_are_listed(settings):
     def prepare_on(core):
         cpu_features = {"--cpu-level": "native", "OpenBLAS core": core}
         prepare_job(replace(settings, node=replace(settings.node, cpu_features=cpu_features)))
 
-    monkeypatch.setattr(registration, "list_supported_levels", lambda: ["x86-64-v2"])
     prepare_on("SkylakeX")
-    message = 'OpenBLAS core: expected "SkylakeX", found "Haswell"\n.*--cpu-level.*x86-64-v2'
+    message = 'OpenBLAS core: expected "SkylakeX", found "Haswell"\n.*CPU type'
     with pytest.raises(ConfigurationError, match=message):
         prepare_on("Haswell")
 

@@ -23,7 +23,7 @@ def test_agent_with_copy_of_store_does_not_split_job(job, uses_copy):
     subprocess.run(["cp", "-a", job.store_location, job.root / "copy"], check=False)
     spare = job.start_model_agent("--nodes", 1, *["--store", job.root / "copy"] * uses_copy)
     assert job.wait_for_status(lambda item: len(item.nodes) == 2 or spare.has_exited())
-    assert spare.poll() == (1 if uses_copy else None), spare.describe_result()
+    assert spare.process.poll() == (1 if uses_copy else None), spare.describe_result()
     assert ("is a copy" in spare.stderr) == uses_copy
     job.gates.release()
     job.assert_output(agent, expected)
@@ -103,17 +103,14 @@ def test_no_job_is_created_below_an_empty_mount_point(tmp_path, monkeypatch):
 
 
 @with_control
-@pytest.mark.parametrize("directory_name", ["digests", "events"])
-def test_resume_survives_truncated_diagnostic_object(job, directory_name, has_fault):
+def test_resume_survives_truncated_diagnostic_object(job, has_fault):
     """STORE-15. The commit log and every piece are intact."""
     job.write_program(step=WAIT_FOR_GATE)
     expected = job.run_reference()
     options = ("--spares", 0, "--checkpoint-interval", "0.2s")
     run_until_stopped(job, *options, step=34)
-    paths = [
-        path for path in (job.store_path / "job" / directory_name).rglob("*") if path.is_file()
-    ]
-    path = min(require_precondition(paths, f"the store has {directory_name}/"))
+    paths = [path for path in (job.store_path / "job" / "events").rglob("*") if path.is_file()]
+    path = min(require_precondition(paths, "the store has events/"))
     if has_fault:
         path.write_bytes(path.read_bytes()[:-5])
     job.gates.release()

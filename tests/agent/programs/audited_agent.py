@@ -36,13 +36,10 @@ EXEMPT_CALLERS = {
     ("threading.py", "start"),  # It waits only until the new thread runs.
     ("agent.py", "_finish_writes"),  # The agent has left the job.
     ("reporting.py", "flush"),  # Likewise.
-    ("instance.py", "_spawn_ranks"),  # One unnamed file for each rank, at a launch.
-    ("incarnation.py", "__init__"),  # It waits for the `exec` of a sandbox's supervisor.
+    ("incarnation.py", "_handle_exit"),  # It reaps a process that has ended.
 }
 # The verdict is a few bytes, on a connection whose earlier data the peer has read.
 EXEMPT_CALL = ("sendall", "_fetch")
-# After `job.run` these change single names in a rank's directory, atomically for its peers.
-EXEMPT_PACKAGE = "/node/shared_output/"
 
 
 def is_blocking(frame, event, function):
@@ -62,7 +59,7 @@ def audit_call(frame, event, function):
         return
     callers = [(item.f_code.co_filename, item.f_code.co_name, line) for item, line in walk(frame)]
     names = {(path.rpartition("/")[2], name) for path, name, _ in callers}
-    if names.isdisjoint(EXEMPT_CALLERS) and not any(EXEMPT_PACKAGE in item[0] for item in callers):
+    if names.isdisjoint(EXEMPT_CALLERS):
         stack = " < ".join(f"{path.rpartition('/')[2]}:{line}" for path, _, line in callers[:8])
         with open(log_path, "a") as file:
             print(getattr(function, "__name__", "wait"), stack, file=file)

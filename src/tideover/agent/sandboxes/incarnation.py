@@ -21,7 +21,7 @@ from tideover.sandbox.sandbox import STOP_SIGNAL
 from tideover.supervisor import messages
 from tideover.support.async_channel import AsyncChannel
 from tideover.support.channel import create_socket_pair
-from tideover.system_calls import open_process_descriptor
+from tideover.system_calls import create_memory_file, open_process_descriptor
 
 ExpectedReply = TypeVar("ExpectedReply", bound=messages.Reply)
 
@@ -81,7 +81,7 @@ class Incarnation:
     async def supply_stdin(self, context: NodeContext) -> None:
         """Give the supervisor the job's piped input. Start this in the turn that sends `Start`."""
         piped = await fetch_stdin(context)
-        with open(os.memfd_create("tideover-stdin"), "wb") as file:
+        with open(create_memory_file("tideover-stdin"), "wb") as file:
             await run_in_thread(file.write, piped.data)
             file.flush()
             self.send(messages.SupplyStdin(piped.is_truncated), [file.fileno()])

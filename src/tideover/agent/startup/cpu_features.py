@@ -25,7 +25,7 @@ from tideover.agent.startup.rank_environment import (
 from tideover.errors import ConfigurationError
 
 LEVEL_KEY = "--cpu-level"
-INSTRUCTION_SET_KEY = "instruction sets"
+INSTRUCTION_SET_KEY = "CPU type and instruction sets"
 # The C library, libgfortran and BLAS select code by these features once, and an image keeps it.
 _INSTRUCTION_SET = re.compile(
     r"s?sse.*|pni|avx.*|amx.*|fma4?|f16c|bmi.|abm|adx|movbe|popcnt|xsave.*|rtm|v?aes|gfni|sha_ni"
@@ -96,7 +96,7 @@ def describe_cpu_features() -> dict[str, str]:
     numpy_targets = [name for name in core.__cpu_dispatch__ if core.__cpu_features__[name]]
     return {
         "architecture": platform.machine(),
-        INSTRUCTION_SET_KEY: " ".join(sorted(filter(_INSTRUCTION_SET.fullmatch, read_cpu_flags()))),
+        INSTRUCTION_SET_KEY: _describe_cpu(),
         **{name: os.environ.get(name, "") for name in ("PYTHONHASHSEED", *THREAD_COUNT_VARIABLES)},
         "NumPy dispatch targets": " ".join([*core.__cpu_baseline__, *numpy_targets]),
         **_describe_numba_target(),
@@ -106,6 +106,14 @@ def describe_cpu_features() -> dict[str, str]:
         "libm sample digest": _compute_libm_digest(),
         RECIPROCAL_KEY: _compute_reciprocal_digest(),
     }
+
+
+def _describe_cpu() -> str:
+    """A library that no `--cpu-level` pins may select its code by the microarchitecture too."""
+    from llvmlite import binding
+
+    names = sorted(filter(_INSTRUCTION_SET.fullmatch, read_cpu_flags()))
+    return " ".join([binding.get_host_cpu_name(), *names])
 
 
 def _describe_numba_target() -> dict[str, str]:
