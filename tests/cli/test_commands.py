@@ -1,4 +1,5 @@
 import json
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -25,7 +26,8 @@ from tideover.store.location import open_store
 
 def create_finished_job(name):
     store = open_store("tideover-store", name, create=True)
-    program, cpu_features = Program("model.py", False, ()), probe_cpu_features("native")
+    arguments, cpu_features = (os.path.abspath("model.py"),), probe_cpu_features("native")
+    program = Program(target=sys.executable, arguments=arguments, launch_directory=os.getcwd())
     node = replace(create_settings().node, program=program, cpu_features=cpu_features)
     register_job(store, describe_job(node))
     log = CommitLog(store)

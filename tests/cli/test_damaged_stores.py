@@ -24,10 +24,10 @@ def delete_job(job, is_fresh):
 
 
 def start_small_store(job):
-    """Serve a private file system of 16 MB. Return a function that fills it."""
+    """Serve a private file system of 256 MB. Return a function that fills it."""
     job.store_path.mkdir()
     script = """
-        mount -t tmpfs -o size=16m none "$1" || exit
+        mount -t tmpfs -o size=256m none "$1" || exit
         "$2" store serve "$1" --listen 127.0.0.1:0 &
         until [ -e "$1.fill" ]; do sleep 0.1; done
         cat /dev/zero > "$1/filler"
@@ -47,7 +47,7 @@ def start_small_store(job):
 
 @with_deletions
 def test_job_is_deleted_from_a_full_store(job, is_fresh):
-    job.write_program(setup='state["field"] = np.arange(1e5)', step_count=5)
+    job.write_program(setup='state["field"] = np.arange(2e6)', step_count=5)
     fill_store = start_small_store(job)
     require_success(job.start_model(), "the job finishes")
     fill_store()

@@ -26,7 +26,9 @@ pytestmark = pytest.mark.skipif(not TOOLS.exists(), reason=".ci/run installs mot
 class Account:
     """The mock's process, and an operator's commands."""
 
-    def __init__(self, directory):
+    def __init__(self, job):
+        directory, names = job.directory, ("GATE_PORT", "HOME", "PYTHONPATH")
+        self._variables = " ".join(f"{name}={job.environment[name]}" for name in names)
         self.directory, self._log_path = directory, directory / "mock.log"
         self._environment = {
             "PATH": f"{Path(sys.executable).parent}:{TOOLS}:{os.environ['PATH']}",
@@ -65,9 +67,9 @@ class Account:
         )
         (self.directory / "job").mkdir()
         (self.directory / "job/tideover.toml").write_text(f'job = "heat"\n{configuration}')
-        # The gate and the traces are in the test's directory, for all machines.
+        # Each machine of the mock has another root, and a job needs one launch directory.
         (self.directory / "job/agent.sh").write_text(
-            f"exec env -C {self.directory} tideover agent {gated.VARIED_MODEL}"
+            f"exec env -C {self.directory} {self._variables} tideover agent {gated.VARIED_MODEL}"
         )
         shutil.copy(self.directory / "job/tideover.toml", self.directory)
         self.run(f"aws s3 sync job {BUCKET}/job/")
@@ -90,8 +92,8 @@ class Account:
 
 
 @pytest.fixture
-def account(job):
-    account = Account(job.directory)
+def account(job, kernel_support):
+    account = Account(job)
     yield account
     account.process.terminate()
     account.process.wait(TIMEOUT_SECONDS)
@@ -103,8 +105,8 @@ def test_template_passes_cfn_lint():
 
 
 def test_job_outlasts_a_notice_throttling_and_its_keys(job, account):
-    account.start_job('nodes = 2\nfailure-timeout = "30s"\ntakeover = "copy"', 2)
-    wait_until((job.directory / "trace-1").exists, "the first step")
+    account.start_job('nodes = 2\nfailure-timeout = "30s"', 2)
+    wait_until(lambda: gated.read_trace(job, 1), "the first step")
     expiry = time.time() + CREDENTIAL_SECONDS
     account.inject_fault("throttle?share=0.1")
     reclaimed_id = account.inject_fault("reclaim?seconds=1000")

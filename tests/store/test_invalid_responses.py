@@ -107,11 +107,11 @@ def test_clean_keeps_needed_chunks_after_failed_listing(job, s3, has_fault):
     )
     require_success(job.start_model(*NO_SPARES, *FREQUENT_CHECKPOINTS), "the job finishes")
     requests = s3.intercept_once(
-        lambda request: request.query.get("prefix") == "store/job/chunks/",
+        lambda request: "/checkpoints/" in request.query.get("prefix", ""),
         lambda request: create_error(200 if has_fault else 500, "InternalError"),
     )
     job.try_command("clean")
-    require_precondition(requests, "`clean` lists the chunks")
+    require_precondition(requests, "`clean` lists the checkpoints")
     options = ("--store", job.store_location, "--job", "next", "--restart-from", "job", *NO_SPARES)
     command = job.start_process(TIDEOVER, "run", *options, "model.py", job.step_seconds)
     assert command.wait() == 0, command.describe_result()

@@ -1,0 +1,95 @@
+"""The forms of `mpiexec`'s command line, and the options of earlier releases."""
+
+import pytest
+
+from tests.harness.commands import PYTHON
+from tideover.cli.layout import resolve_layout
+from tideover.cli.removed import REMOVED_CHECKS, REMOVED_OPTIONS
+from tideover.errors import ConfigurationError
+
+PROGRAM = """
+import os
+from mpi4py import MPI
+comm = MPI.COMM_WORLD
+open(f"result_{comm.rank}", "w").write(f"{comm.allreduce(1)} {os.environ.get('API_TOKEN')}")
+"""
+
+
+@pytest.mark.parametrize(
+    ("given", "expected"),
+    [
+        ((0, 0, 0), (2, 2, 1)),
+        ((0, 3, 0), (3, 3, 1)),
+        ((0, 0, 4), (8, 2, 4)),
+        ((1, 0, 0), (1, 1, 1)),
+        ((8, 0, 0), (8, 2, 4)),
+        ((8, 4, 0), (8, 4, 2)),
+        ((8, 0, 1), (8, 8, 1)),
+        ((1000, 0, 0), (1000, 4, 250)),
+    ],
+)
+def test_layout_is_derived_from_the_given_counts(given, expected):
+    assert resolve_layout(*given) == expected
+
+
+@pytest.mark.parametrize("given", [(8, 2, 2), (2, 3, 0), (4, 3, 2), (0, 1, 251)])
+def test_contradictory_layout_is_refused(given):
+    with pytest.raises(ConfigurationError, match="--ranks-per-node"):
+        resolve_layout(*given)
+
+
+@pytest.mark.usefixtures("kernel_support")
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ("-n", 4, PYTHON, "model.py"),
+        ("-np", 4, "model.py"),
+        ("--nodes", 2, "--ranks-per-node", 2, "--exec", PYTHON, "model.py"),
+        ("-n", 4, "-m", "model"),
+    ],
+    ids=["command", "script", "released", "module"],
+)
+def test_each_form_starts_the_ranks(job, arguments):
+    (job.directory / "model.py").write_text(PROGRAM)
+    job.start("--spares", 0, "-x", "API_TOKEN=a=b", *arguments)
+    job.finish()
+    assert job.read_output() == {f"result_{rank}": b"4 a=b" for rank in range(4)}
+    assert "API_TOKEN=VALUE" in job.read_status().resume_command
+
+
+@pytest.mark.usefixtures("kernel_support")
+def test_commands_on_a_finished_job(job):
+    (job.directory / "model.py").write_text(PROGRAM)
+    launcher = job.start("--spares", 0, "model.py")
+    job.finish()
+    assert f"output: {job.output_path}" in launcher.stderr
+    job.run_command("clean")
+    assert job.run_command("checkpoints").split()[:2] == ["STEP", "SIZE"]
+    assert job.read_output() == {"result_0": b"2 None", "result_1": b"2 None"}
+
+
+@pytest.mark.usefixtures("kernel_support")
+def test_job_without_files_names_no_output_directory(job):
+    for _ in range(2):
+        launcher = job.start("--spares", 0, "true")
+        assert launcher.wait() == 0
+        assert "finished" in launcher.stderr
+        assert str(job.output_path) not in launcher.stderr
+
+
+@pytest.mark.parametrize(
+    "option",
+    [*((name, "x") for name in REMOVED_OPTIONS), ("--ignore-check", REMOVED_CHECKS[0])],
+    ids=lambda option: option[0],
+)
+def test_removed_option_names_its_upgrade_step(run_command, tmp_path, option):
+    result = run_command("run", "=".join(option), "model.py")
+    assert result.returncode in (1, 2)
+    assert all(text in result.stderr for text in (option[0], "was removed: omit it", "`migrate`"))
+    assert not (tmp_path / "tideover-store").exists()
+
+
+def test_include_directory_names_its_upgrade_step(run_command):
+    result = run_command("include-directory")
+    assert (result.returncode, result.stdout) == (1, "")
+    assert "runs unchanged" in result.stderr
