@@ -38,14 +38,11 @@ class Convergence:
         world = self._world
         instances = [item for host in world.get_live_hosts() for item in host.instances.values()]
         is_running = len(instances) == world.scenario.group_count and all(
-            item.is_alive and not item.is_hung and item.phase in ("exchange", "compute")
-            for item in instances
+            item.is_working for item in instances
         )
         steps = [item.step for item in instances]
         if is_running and min(steps) + FINAL_STEP_COUNT >= world.scenario.step_count:
-            commits = (record.newest_commit for record in world.store.records)
-            world.step_count = max(steps + [item.step for item in commits if item])
-            world.step_count += FINAL_STEP_COUNT
+            world.step_count = world.highest_step + FINAL_STEP_COUNT
 
     def _list_defects(self):
         world = self._world

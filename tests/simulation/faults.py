@@ -4,6 +4,7 @@ from tests.simulation.invariants import require
 from tests.simulation.network import STORE
 from tideover.protocol import events, history
 from tideover.protocol.messages import NodeFault
+from tideover.protocol.steps import Stage, get_stage, get_step
 
 LOSSLESS_KINDS = ("drain", "cancelled_drain", "save_request", "capacity_outage", "store_outage")
 
@@ -46,7 +47,7 @@ class FaultInjector:
             self._coordinator_id = entry.node_id
         elif isinstance(entry, history.NodeJoined):
             self._joined_ids.add(entry.member_id)
-        elif isinstance(entry, history.Resumed) and not self._is_started:
+        elif isinstance(entry, history.StepReached) and not self._is_started:
             self._is_started = True
             for fault in world.scenario.faults:
                 if fault.time >= 0:
@@ -216,12 +217,16 @@ class FaultInjector:
 
     def _inject_rank_hang(self, hosts, duration):
         instance = self._select_instance(hosts[0])
-        if instance and instance.phase == "compute" and instance.step and not instance.has_returned:
+        if (
+            instance
+            and instance.image.point == "compute"
+            and get_stage(instance.image.word) == Stage.STEPS
+        ):
             self._world.failed_attempts.add(instance.attempt)
             instance.is_hung = True
 
-    def _inject_stuck_fork_server(self, hosts, duration):
-        hosts[0].is_fork_server_stuck = True
+    def _inject_stuck_sandbox(self, hosts, duration):
+        hosts[0].is_sandbox_stuck = True
 
     def _inject_program_error(self, hosts, duration):
         if instance := self._select_instance(hosts[0]):
@@ -248,39 +253,14 @@ class FaultInjector:
         self._mark_disturbed(self._world.get_live_hosts(), duration + 4)
         self._raise_counter(self._world.store, "slowdown_count", duration)
 
-    def _inject_replay_mismatch(self, hosts, duration):
-        self._world.pending_mismatch_count += 1
-        self._inject_reclaim(hosts, duration)
-
-    def _inject_divergence(self, hosts, duration):
-        self._world.pending_divergence_count += 1
-        self._world.invariants.expected_errors.append("injected divergence")
-        self._inject_reclaim(hosts, duration)
-
-    def _inject_broken_stream(self, hosts, duration):
-        self._inject_reclaim(hosts, duration)
-        self._disturb_next_streams(lambda stream: stream.send("broken"))
-
-    def _inject_stalled_stream(self, hosts, duration):
-        self._inject_reclaim(hosts, duration)
-        self._disturb_next_streams(lambda stream: setattr(stream, "is_stalled", True))
-
-    def _inject_missed_capture(self, hosts, duration):
+    def _inject_obstacle(self, hosts, duration):
         if instance := self._select_instance(hosts[0]):
-            instance.misses_next_capture = True
+            self._world.invariants.note_obstacle(duration)
+            instance.obstructed_until = self._world.now + duration
 
     def _inject_coordinator_link_failure(self, hosts, duration):
         link = (hosts[0].id, self._coordinator_id)
         self._block([link, link[::-1]], duration)
-
-    def _disturb_next_streams(self, disturb, remaining_count=40):
-        world = self._world
-        instances = [item for host in world.get_live_hosts() for item in host.instances.values()]
-        streams = [item.stream for item in instances if item.stream and item.stream.is_open]
-        for stream in streams:
-            world.call_later(world.random.random() ** 2, disturb, stream)
-        if remaining_count and not streams:
-            world.call_later(0.1, self._disturb_next_streams, disturb, remaining_count - 1)
 
     def _inject_no_capacity(self, hosts, duration):
         self._inject_capacity_outage(hosts, duration)
@@ -313,7 +293,9 @@ class FaultInjector:
         """Repeat the request to the recorded coordinator, as `tideover checkpoint` does."""
         world = self._world
         instances = [item for host in world.get_live_hosts() for item in host.instances.values()]
-        steps = [item.step for item in instances if item.is_alive and item.generation]
+        steps = [
+            get_step(item.image.word) for item in instances if item.is_alive and item.generation
+        ]
 
         def repeat(epoch):
             tail, progress = world.store.records[-1], None
@@ -339,7 +321,9 @@ class FaultInjector:
 
     def _select_instance(self, host):
         instances = host.instances.values() if not host.pause_count else ()
-        return next((item for item in instances if item.is_alive and item.phase != "exited"), None)
+        return next(
+            (item for item in instances if item.is_alive and item.image.point != "exited"), None
+        )
 
     def _corrupt(self, bundles, corrupt_keys):
         keys = [key for key in bundles if self._world.draw_bool()]

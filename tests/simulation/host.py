@@ -29,7 +29,7 @@ class Host:
         self.is_alive = True
         self.is_silent = False
         self.is_warned = False
-        self.is_fork_server_stuck = False
+        self.is_sandbox_stuck = False
         self.read_only_count = self.full_cache_count = 0
         self.pause_count = 0
         self.disturbed_until = 0.0
@@ -49,9 +49,9 @@ class Host:
         self._monotonic_offset = world.random.uniform(0, 1e5)
         self._wall_offset = world.random.uniform(0, world.scenario.clock_offset_seconds)
         self._measurements = Measurements(
-            step_seconds=world.scenario.step_seconds,
+            step_seconds=world.scenario.step_seconds * world.scenario.boundary_stride,
+            longest_step_seconds=world.scenario.step_seconds * world.scenario.boundary_stride,
             free_memory_bytes=world.scenario.free_memory_bytes,
-            log_share=world.scenario.log_share,
         )
         self.record(
             history.NodeStarted(index, self.failure_domain, world.parameters.max_loss_seconds)
@@ -96,13 +96,10 @@ class Host:
             endpoint.close()
         self.world.flows.request_update()
 
-    def finish_capture(self, instance, summary, bundle):
-        self.deliver(events.CaptureDone(instance.id, summary))
-        self.add_bundle_later(bundle)
-
-    def add_bundle_later(self, bundle):
+    def finish_capture(self, event, bundle):
         key = (bundle.checkpoint_id, bundle.group)
         self.cache[key] = bundle
+        self.deliver(event)
         self.call_later(self.world.draw(0.02), self._report_digest, key)
 
     def report_corruption(self, key):
@@ -231,11 +228,13 @@ class Host:
         self.world.invariants.observe_plan(order.plan.header)
         self.routes = order.plan.routes
         for instance in self.instances.values():
-            instance.apply_plan(order.plan)
+            instance.links.apply_plan(order.plan)
 
     def _start_instance(self, order):
         require(order.instance_id not in self.instances, f"{order.instance_id} started twice")
-        self.instances[order.instance_id] = Instance(self, order)
+        self.instances[order.instance_id] = Instance(
+            self, order, self.machine.agent.plan.header.launch_id
+        )
 
     def _stop_instance(self, order):
         self.instances.pop(order.instance_id).stop()
@@ -245,25 +244,8 @@ class Host:
 
     def _command_instance(self, order):
         instance = self.instances[order.instance_id]
-        match order if instance.is_alive else None:
-            case instructions.SetLimit():
-                instance.set_limit(order.checkpoint_id)
-            case instructions.Capture():
-                instance.capture(order)
-            case instructions.CancelCut():
-                instance.cancel_cut()
-            case instructions.Load():
-                instance.load(order.checkpoint_id)
-            case instructions.StartShadow():
-                instance.start_shadow(order)
-            case instructions.FinishShadow():
-                instance.shadow.finish()
-            case instructions.StopShadow():
-                instance.stop_shadow()
-            case instructions.Resume():
-                instance.resume(order.generation)
-            case instructions.ReturnFromRun():
-                instance.return_from_run()
+        if instance.is_alive:
+            instance.execute(order)
 
     def _start_operation(self, kind, key, delay, attempt, *arguments):
         """Call `attempt` after `delay`, and again while it returns False.
@@ -290,10 +272,6 @@ class Host:
         else:
             self.call_later(delay, run)
 
-    def _uses_store_bandwidth(self, key):
-        is_bootstrap = key[0] == self.machine.agent.plan.header.launch_id
-        return self.world.scenario.store_bundle_seconds is not None and not is_bootstrap
-
     def _cancel_operation(self, kind, key):
         self._operations.pop((kind, key), None)
         self.world.flows.request_update()
@@ -316,21 +294,20 @@ class Host:
 
     def _start_fetch(self, order):
         scenario = self.world.scenario
-        is_bootstrap = order.key[0] == self.machine.agent.plan.header.launch_id
         source_id, seconds = (
             order.source and order.source.node_id,
             self.inbound.get_bundle_seconds(),
         )
         if {(source_id, self.id), (source_id, None)}.intersection(scenario.slow_paths):
             seconds *= scenario.slow_link_factor
-        if order.source is None and self._uses_store_bandwidth(order.key):
+        if order.source is None and self.world.scenario.store_bundle_seconds is not None:
             delay = self._list_store_links(self.inbound)
-        elif scenario.is_link_shared and order.source is not None and not is_bootstrap:
+        elif scenario.is_link_shared and order.source is not None:
             delay = (self.world.hosts[source_id].outbound, self.inbound)
             if (source_id, self.id) in scenario.slow_paths:
                 delay += (Link(lambda: seconds),)
         else:
-            delay = self.world.draw(0.0 if scenario.is_link_shared and is_bootstrap else seconds)
+            delay = self.world.draw(seconds)
         deadline = self.world.now + self.world.parameters.failure_timeout_seconds
         self._start_operation("fetch", order.key, delay, self._fetch, order, deadline)
 
@@ -363,7 +340,6 @@ class Host:
                 self._measurements,
                 transfer_seconds=self.inbound.get_bundle_seconds(),
                 capture_seconds=self.world.scenario.capture_seconds,
-                setup_seconds=self.world.scenario.setup_seconds,
             )
             self.deliver(events.BundleReady(key, bundle.digest))
             return True
@@ -371,12 +347,11 @@ class Host:
         return True
 
     def _has_room(self, key):
-        """Bootstrap logs take no room, and two bundles per local group are reserved."""
-        launch_id = self.machine.agent.plan.header.launch_id
+        """Two bundles per local group are reserved."""
         groups = {instance.group for instance in self.instances.values()}
-        if key[0] == launch_id or self.full_cache_count:
-            return key[0] == launch_id
-        replica_count = sum(item[0] != launch_id and item[1] not in groups for item in self.cache)
+        if self.full_cache_count:
+            return False
+        replica_count = sum(item[1] not in groups for item in self.cache)
         required_count = replica_count + 1 + 2 * max(1, len(groups))
         return key[1] in groups or required_count <= self.world.scenario.cache_bundle_count
 
@@ -398,7 +373,7 @@ class Host:
             self.world.store.put_bundle(key, bundle)
             self.record(history.BundleStored(*key, digest=bundle.digest))
 
-        if self._uses_store_bandwidth(order.key):
+        if self.world.scenario.store_bundle_seconds is not None:
             delay = self._list_store_links(self.outbound)
         else:
             delay = self.world.draw(self.world.scenario.upload_seconds)
@@ -438,14 +413,14 @@ _HANDLERS = {
     instructions.StartInstance: Host._start_instance,
     instructions.StopInstance: Host._stop_instance,
     instructions.SetLimit: Host._command_instance,
+    instructions.AwaitBoundary: Host._command_instance,
+    instructions.Freeze: Host._command_instance,
     instructions.Capture: Host._command_instance,
-    instructions.CancelCut: Host._command_instance,
+    instructions.EndCut: Host._command_instance,
+    instructions.SetPaused: Host._command_instance,
+    instructions.SetReturnAllowed: Host._command_instance,
     instructions.Load: Host._command_instance,
-    instructions.StartShadow: Host._command_instance,
-    instructions.FinishShadow: Host._command_instance,
-    instructions.StopShadow: Host._command_instance,
     instructions.Resume: Host._command_instance,
-    instructions.ReturnFromRun: Host._command_instance,
     instructions.StartFetch: Host._start_fetch,
     instructions.CancelFetch: lambda host, order: host._cancel_operation("fetch", order.key),
     instructions.StartUpload: Host._start_upload,

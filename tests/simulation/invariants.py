@@ -1,14 +1,17 @@
 """Safety properties, checked against the simulator's ground truth at the instant of each action."""
 
-import bisect
+from collections import defaultdict
 
-from tests.simulation.workload import compute_expected_inputs, compute_expected_states
+from tests.simulation.workload import (
+    compute_expected_inputs,
+    compute_expected_states,
+    list_stencil_groups,
+)
+from tideover.protocol.steps import get_step
 
 # A holder that has been up and in contact with the store for this many failure timeouts is known.
 SETTLING_TIMEOUTS = 3
 MAX_ATTEMPTS = 3
-# P4 assumes that `max_loss_seconds` is at least this many times the time between two boundaries.
-MIN_STEPS_PER_MAX_LOSS = 12
 
 
 class InvariantError(AssertionError):
@@ -29,14 +32,13 @@ class Invariants:
         self.damaged_keys = set()
         self.unusable_ids = set()
         self.expected_errors = ["injected error"]
-        self._node_fault_count = 0
+        self._node_fault_count = self._obstacle_seconds = 0
         self._proposals = set()
         self._start_positions = {}
         self._steps = {}
         self._published = set()
-        self.cut_steps = [set() for _ in self._groups]
-        self._committed_steps = [0]
-        self._step_seconds = [{} for _ in self._groups]
+        self._committed_ids = set()
+        self._images = defaultdict(dict)
 
     def note_node_faults(self, node_count):
         """Only the faults of most nodes, repeated ones, or one before any commit fail the job."""
@@ -44,6 +46,11 @@ class Invariants:
         max_count = min(MAX_ATTEMPTS - 1, len(self._groups) // 2)
         if self._node_fault_count > max_count or not self._world.store.records[-1].commits:
             self.expected_errors += ["injected disk error", "the state does not fit"]
+
+    def note_obstacle(self, seconds):
+        self._obstacle_seconds += seconds
+        if self._obstacle_seconds > self._world.parameters.max_loss_seconds / 2:
+            self.expected_errors.append("the program could not be saved")
 
     def check_proposal(self, record):
         """A revocation needs a group with no valid copy in the store or on an undisturbed node."""
@@ -76,7 +83,15 @@ class Invariants:
         for commit in (*record.commits, record.output):
             if commit and commit not in (*previous.commits, previous.output):
                 self._check_saved(commit)
-                bisect.insort(self._committed_steps, commit.step)
+                self._committed_ids.add(commit.checkpoint_id)
+        if boundary := previous.newest_boundary_commit:
+            kept = record.newest_boundary_commit
+            require(
+                record.kind == "revoke" or (kept and kept.order >= boundary.order),
+                f"P1: record {record.index} retires the newest boundary, {boundary.checkpoint_id}",
+            )
+        if record.kind == "commit" and previous.newest_commit:
+            self._check_succession(previous.newest_commit, record.newest_commit)
         if record.kind == "finish":
             keys = {(record.output.checkpoint_id, group) for group in self._groups}
             require(keys <= self._published, "P3: the job finishes with unpublished output")
@@ -85,7 +100,7 @@ class Invariants:
                 self._world.parameters.skips_final_flush or (stored and stored.is_final),
                 "P3: the job finishes without its final state",
             )
-        if previous.failure and self._world.parameters.is_fatal(previous.failure):
+        if previous.failure:
             require(
                 record.outcome.state == "failed" if record.outcome else record.failure,
                 f"P3: the {record.kind} record {record.index} drops a recorded failure",
@@ -124,10 +139,15 @@ class Invariants:
 
     def check_resume(self, instance, generation):
         require(instance.position, f"P2: {instance.id} resumes with the state of no checkpoint")
-        step = self._steps.setdefault((generation, instance.position), instance.step)
-        require(step == instance.step, f"P2: {instance.position} resumes at different steps")
+        images = self._images.get(instance.position)
+        require(
+            not images or len(images) == len(self._groups) or instance.generation == generation,
+            f"P2: {instance.id} starts from {instance.position}, which a group has not captured",
+        )
         is_first = (generation, instance.group) not in self._steps
         self._steps[generation, instance.group] = instance.step
+        if instance.generation != generation and images:
+            self._check_cut(instance.position)
         require(
             not is_first or instance.position == self._start_positions[generation],
             f"P2: group {instance.group} enters generation {generation} at {instance.position}",
@@ -139,29 +159,31 @@ class Invariants:
             f"P3: {instance.id} computes step {instance.step} from wrong states",
         )
 
-    def check_risk(self, instance, seconds):
-        """The instance's steps since the commit, with its next one of `seconds`, fit the bound."""
-        scenario, max_seconds = self._world.scenario, self._world.parameters.max_loss_seconds
-        step_seconds, steps = self._step_seconds[instance.group], self._committed_steps
-        step_seconds[instance.step] = seconds
-        if MIN_STEPS_PER_MAX_LOSS * scenario.boundary_stride * scenario.step_seconds > max_seconds:
-            return
-        committed_step = steps[bisect.bisect(steps, instance.step) - 1]
-        total = sum(step_seconds.get(step, 0) for step in range(committed_step, instance.step + 1))
-        if total <= max_seconds:
-            return
-        # A cut moves paused ranks on to its limit, and ranks that miss it run until its restart.
-        cut_count = sum(step > committed_step for step in self.cut_steps[instance.group])
-        max_seconds += max(0, cut_count - 1) * 2 * max(step_seconds.values())
-        missed_count = sum(fault.kind == "missed_capture" for fault in scenario.faults)
-        max_seconds += missed_count * 2 * self._world.parameters.failure_timeout_seconds
-        require(total <= max_seconds, f"P4: {instance.id} puts {total:.1f} s at risk")
+    def check_capture(self, bundle):
+        self._images[bundle.checkpoint_id][bundle.group] = bundle.image
+
+    def check_risk(self, instance):
+        """The instance's computing time since a commit fits the bound."""
+        image, world = instance.image, self._world
+        max_seconds = world.parameters.max_loss_seconds
+        if image.work_seconds > max_seconds:
+            times = image.capture_seconds.items()
+            committed = (seconds for key, seconds in times if key in self._committed_ids)
+            seconds = image.work_seconds - max(committed, default=0.0)
+            # Only running ranks can get past an obstacle.
+            obstacles = (fault for fault in world.scenario.faults if fault.kind == "obstacle")
+            max_seconds += sum(fault.duration + 1 for fault in obstacles)
+            require(seconds <= max_seconds, f"P4: {instance.id} puts {seconds:.1f} s at risk")
 
     def check_return(self):
-        commits = (record.newest_commit for record in self._world.store.records)
+        commits = (commit for record in self._world.store.records for commit in record.commits)
+        needs_store = not self._world.parameters.skips_final_flush
         require(
-            any(commit and commit.is_final for commit in commits),
-            "job.run returns before the last step is committed",
+            any(
+                item.stage == "return" and (item.level == "store" or not needs_store)
+                for item in commits
+            ),
+            "P1: job.run returns before its last step is saved",
         )
 
     def check_publication(self, bundle, is_final):
@@ -174,7 +196,7 @@ class Invariants:
             f"P3: {bundle} is published without a record",
         )
         if is_final:
-            require(bundle.step == self._world.step_count, f"P3: {bundle} is not final")
+            require(bundle.image.point == "exited", f"P3: {bundle} is not final")
             self._published.add((bundle.checkpoint_id, bundle.group))
 
     def check_status(self, status):
@@ -194,7 +216,21 @@ class Invariants:
 
     def _check_saved(self, commit):
         world = self._world
-        states = compute_expected_states(len(self._groups), commit.step)
+        images = self._check_cut(commit.checkpoint_id)
+        words = {image.word for image in images}
+        require(
+            commit.step == get_step(min(words)),
+            f"P1: {commit.checkpoint_id} has the step words {words}, but step {commit.step}",
+        )
+        require(
+            not commit.is_boundary
+            or {(item.point, item.word) for item in images} == {("boundary", min(words))},
+            f"P1: {commit.checkpoint_id} is not at a step boundary",
+        )
+        require(
+            commit.is_final == all(image.point == "exited" for image in images),
+            f"P1: {commit.checkpoint_id} has is_final={commit.is_final}",
+        )
         for group in self._groups:
             key = (commit.checkpoint_id, group)
             copies = [host.cache[key] for host in world.hosts.values() if key in host.cache]
@@ -203,12 +239,38 @@ class Invariants:
                 stored or key in self.damaged_keys or (commit.level == "memory" and copies[1:]),
                 f"P1: {key} is committed at the {commit.level} level with {len(copies)} copies",
             )
-            expected = (commit.step, states[group], commit.digests[group])
+            state = compute_expected_states(len(self._groups), images[group].iteration)[group]
+            expected = (commit.step, state, commit.digests[group])
             for bundle in copies + stored:
                 require(
-                    (bundle.step, bundle.state, bundle.digest) == expected,
+                    (bundle.step, bundle.image.state, bundle.digest) == expected,
                     f"P1: {bundle} is committed as step {commit.step}",
                 )
+
+    def _check_cut(self, checkpoint_id):
+        """Each group has received exactly what the others have sent to it. Return the images."""
+        images = self._images[checkpoint_id]
+        require(
+            len(images) == len(self._groups), f"P1: not all groups have captured {checkpoint_id}"
+        )
+        for sender, image in images.items():
+            for receiver in list_stencil_groups(len(images), sender):
+                counts = image.sent_counts[receiver], images[receiver].received_counts[sender]
+                require(
+                    counts[0] == counts[1],
+                    f"P1: {checkpoint_id} is no consistent cut: group {sender} has sent "
+                    f"{counts[0]} messages to group {receiver}, which has received {counts[1]}",
+                )
+        return [images[group] for group in self._groups]
+
+    def _check_succession(self, previous, newest):
+        """No group of the newest commit is behind the commit that it supersedes."""
+        for group in self._groups:
+            old, new = (self._images[item.checkpoint_id][group] for item in (previous, newest))
+            require(
+                new.iteration >= old.iteration,
+                f"P2: {newest.checkpoint_id} supersedes {previous.checkpoint_id}, which is later",
+            )
 
     def _count_copies(self, key):
         """A host that died, which no coordinator can rule out, still counts."""

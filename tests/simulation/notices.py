@@ -64,7 +64,7 @@ class NoticeBounds:
         owners = [(host,) for host in warned for _ in host.instances]
         seconds -= round_seconds * _count_rounds(owners, target_count)
         cut_seconds = CUT_STEP_COUNT * scenario.step_seconds * (1 + scenario.time_spread)
-        self._is_hold_fitting &= seconds > cut_seconds and not self._is_ending()
+        self._is_hold_fitting &= seconds > cut_seconds
 
     def _list_warned_holders(self, commit):
         """Return the holders of each bundle that only warned hosts have.
@@ -77,12 +77,6 @@ class NoticeBounds:
             for group in range(len(commit.digests))
         )
         return [item for item in holders if item and all(host.is_warned for host in item)]
-
-    def _is_ending(self):
-        """Code after `job.run` cannot move to another node."""
-        world = self._world
-        instances = (item for host in world.get_live_hosts() for item in host.instances.values())
-        return any(item.step >= world.step_count for item in instances)
 
 
 def _count_rounds(holders_by_bundle, target_count):

@@ -1,367 +1,320 @@
 """The ranks of one instance, as a hash chain over the states of all groups.
 
-In every step each group sends its state to every other group, or in a large job to six, so a piece
-of another step, group or generation changes all later states. One more exchange follows `job.run`.
+In every iteration each group sends its state to every other group, or in a large job to six, so a
+piece of another cut, group or generation changes all later states. One more iteration follows
+`job.run`. A freeze can stop the ranks at any instant, with messages in flight.
 """
 
 from tests.simulation.invariants import require
-from tests.simulation.shadows import Shadow
-from tests.simulation.workload import (
-    Bundle,
-    compute_expected_states,
-    compute_next_state,
-    list_stencil_groups,
-)
-from tideover.protocol import events, history
-from tideover.protocol.messages import CaptureSummary, Failure, LinkFailure, Progress
+from tests.simulation.rank_links import RankLinks
+from tests.simulation.workload import Bundle, Image, compute_next_state, list_stencil_groups
+from tideover.protocol import events, history, instructions
+from tideover.protocol.messages import CaptureSummary, Failure, Position, Progress
+from tideover.protocol.steps import NO_LIMIT, Stage, encode_step, get_stage, get_step
 
 GROUP_BYTES = 1_000_000
+BLOCKED_SECONDS = 0.5
+FREEZE_SECONDS = 0.004
+RETURN_WORD = encode_step(Stage.RETURNED, 0)
 
 
 class Instance:
-    """`phase` is one of setup, held, boundary, exchange, compute, load, end and exited.
+    """Executes the instructions, as a sandbox and its agent do.
 
-    `attempt` is the last generation that the instance has run in, or its id before the first.
+    Attributes:
+        attempt: The last generation that the instance has run in, or its id before the first.
+        position: The checkpoint whose state it has while it is held.
+        is_hung: Its computation never ends. No checkpoint holds that, nor `next_send_defect`.
     """
 
-    def __init__(self, host, order):
+    def __init__(self, host, order, launch_id):
         self._host = host
         self._world = world = host.world
-        self._group_count = world.parameters.group_count
-        self.id = order.instance_id
-        self.group = order.group
-        self.stencil_groups = list_stencil_groups(self._group_count, order.group)
-        self.launch_id = order.launch_id
-        self.generation = order.generation
-        self.attempt = order.generation or self.id
-        self.position = None
-        self.phase = "setup"
-        self.step = 0
-        self.state = order.group
-        self.is_alive = True
-        self.has_returned = self.is_waiting_for_store = False
-        self.is_hung = host.is_fork_server_stuck
-        self.next_send_defect = None
-        self.misses_next_capture = False
-        self.shadow = self.stream = self.diverged_id = None
-        self._held_capture_id = None
-        self._peers = {}
-        self._inbox = {}
-        self._balances = {}
-        self._limit = None
-        self._capture = self._missed_step = None
-        self._is_held_by_cut = False
-        self._has_reported_end = False
-        self._interruption_count = 0
-        self._start_time = world.now
-        begin = self._replay if order.generation is None else self._begin_exchange
-        self._call_later(world.draw(world.scenario.setup_seconds), begin)
+        self.id, self.group = order.instance_id, order.group
+        self.stencil_groups = list_stencil_groups(world.parameters.group_count, order.group)
+        self.image, self.links = Image(order.group), RankLinks(self, host)
+        self.attempt, self.position = self.id, launch_id
+        self.is_alive = self.is_held = True
+        self.is_hung = self.is_loading = self.is_waiting_for_store = False
+        self.next_send_defect = self._omitted_message = None
+        self.obstructed_until = self._blocked_at = 0.0
+        self._limit, self._cut_id, self._frozen_at, self._position = NO_LIMIT, None, None, None
+        self._is_paused = self._may_return = self._is_approaching = False
+        self._computing_since = None
+        # Raising one of these cancels the timers of the program, of a cut, or of a load.
+        self._serials = dict.fromkeys(("program", "cut", "load"), 0)
+        self._report(events.InstanceReady(self.id))
 
-    def set_limit(self, checkpoint_id):
-        margin = 0 if self.phase == "held" else self._world.random.randint(1, 2)
-        self._limit = self.step + margin
-        self._report(events.LimitSet(self.id, checkpoint_id, self._limit))
+    @property
+    def step(self):
+        return self.image.iteration
 
-    def capture(self, order):
-        is_stepping = self.phase in ("exchange", "compute") and not self.has_returned
-        cut_step = order.step
-        if self.phase != "held":
-            cut_step += -order.step % self._world.scenario.boundary_stride
-        require(
-            self.phase == "exited" or self.step + is_stepping <= cut_step,
-            f"{self.id} has passed step {order.step} of the cut {order.checkpoint_id}",
-        )
-        self._capture, self._limit = order, None
-        can_pass = self.phase != "held" and order.step < self._world.step_count
-        if self.misses_next_capture and can_pass:
-            self.misses_next_capture, self._capture, self._missed_step = False, None, order.step
-        if self.phase in ("boundary", "end", "exited", "held"):
-            self._reach_boundary()
+    @property
+    def generation(self):
+        return self.links.generation
 
-    def cancel_cut(self):
-        self._capture = self._limit = self._missed_step = None
-        if self._is_held_by_cut:
-            self._is_held_by_cut, self._held_capture_id = False, None
-            self.phase = "boundary"
-        if self.phase == "boundary":
-            self._reach_boundary()
+    @property
+    def is_stopped(self):
+        return self.is_held or self._is_paused or self._frozen_at is not None
 
-    def load(self, checkpoint_id):
-        require(self.step > 0 or self.phase == "held", f"{self.id} must load during its set-up")
-        require(not self.has_returned, f"{self.id} must load after job.run returned")
-        key = (checkpoint_id, self.group)
-        require(key in self._host.cache, f"{self.id} must load {key}, which is not cached")
-        self._interruption_count += 1
-        self._detach()
-        self._end_stream("broken")
-        self.phase, self.position, self._held_capture_id = "load", None, None
-        self._capture = self._limit = None
-        self._is_held_by_cut = self._has_reported_end = False
-        self._call_later(
-            self._world.draw(self._world.scenario.capture_seconds),
-            self._finish_load,
-            self._host.cache[key],
-            key in self._host.corrupt_keys,
-        )
+    @property
+    def is_working(self):
+        is_running = self.is_alive and not (self.is_stopped or self.is_hung)
+        return is_running and self.image.point in ("exchange", "compute")
+
+    def execute(self, order):
+        self._suspend()
+        match order:
+            case instructions.SetLimit():
+                is_at_boundary = self.is_held and self.image.point in ("boundary", "unlaunched")
+                self._cut_id, self._limit = order.cut_id, self.image.word + (not is_at_boundary)
+                self._report(events.LimitSet(self.id, order.cut_id, self._limit))
+            case instructions.AwaitBoundary():
+                require(order.limit >= self._limit, f"{self.id} may have passed {order.limit}")
+                self._limit, self._is_approaching = order.limit, True
+            case instructions.Freeze():
+                require(not self.is_held, f"{self.id} must freeze while it is held")
+                self._frozen_at, self._is_approaching = self._world.now, False
+                self._call_later("cut", self._world.draw(FREEZE_SECONDS), self._finish_freeze)
+            case instructions.Capture():
+                is_frozen = self.image.point == "exited" if order.is_output else self._position
+                require(is_frozen, f"P1: {self.id} must capture ranks that are not frozen")
+                seconds = self._world.scenario.capture_seconds
+                self._call_later("cut", self._world.draw(seconds), self._finish_capture, order)
+            case instructions.EndCut():
+                self._end_cut(order.is_held)
+            case instructions.SetPaused():
+                self._is_paused = order.is_paused
+            case instructions.SetReturnAllowed():
+                self._may_return = order.is_allowed
+            case instructions.Load():
+                self._load(order.checkpoint_id)
+            case instructions.Resume():
+                self.resume(order.generation)
+        self._run()
 
     def resume(self, generation):
-        require(self.phase == "held", f"{self.id} must resume in the phase {self.phase}")
+        require(self.is_held and not self.is_loading, f"{self.id} must resume, but is not held")
         self._world.invariants.check_resume(self, generation)
-        self.generation, self.phase, self._is_held_by_cut = generation, "boundary", False
-        self.attempt, self._held_capture_id = generation, None
-        self._reach_boundary()
-
-    def start_shadow(self, order):
-        require(self.phase == "held", f"{self.id} must shadow in the phase {self.phase}")
-        self.shadow = Shadow(self._host, self, order)
-
-    def stop_shadow(self):
-        if self.shadow:
-            self.shadow.cancel()
-        self.shadow = None
-
-    def start_wave(self, stream):
-        self._end_stream("broken")
-        self.stream = stream
-        if self.phase in ("boundary", "held", "end"):
-            self._capture_wave()
-
-    def return_from_run(self):
-        require(self.phase == "end", f"{self.id} must return in the phase {self.phase}")
-        self._world.invariants.check_return()
-        self.has_returned = True
-        self._begin_exchange()
+        self.links.attach(generation)
+        self.attempt, self.is_held, self.position = generation, False, None
+        if self.image.point == "exited":
+            self._report(events.EndReached(self.id))
 
     def fail(self, kind):
         """The agent keeps the ranks' connections open."""
         self._host.deliver(events.InstanceFailed(self.id, Failure(kind, f"injected {kind}")))
         self.is_alive = False
-        self.stop_shadow()
 
     def stop(self, is_silent=False):
         if not is_silent:
-            self._detach()
-            self._end_stream("broken")
-        self.stop_shadow()
+            self.links.detach()
         self.is_alive = False
 
-    def apply_plan(self, plan):
-        if self.generation != plan.header.generation:
-            self._detach()
-        for peer in list(self._peers):
-            route = plan.routes[peer.group]
-            if route is None or route.instance_id != peer.id:
-                self._close_connection(peer)
+    def receive(self, group, iteration, state):
+        """The supervisor reads for frozen ranks."""
+        self.image.inbox[iteration, group] = state
+        self.image.received_counts[group] += 1
+        if self._position is not None:
+            self._finish_freeze()
+        elif self.image.point == "exchange" and self.is_alive and not self.is_stopped:
+            self._finish_exchange()
 
     def get_progress(self):
-        first_rank = self.group * self._world.parameters.group_size
-        is_busy = self.is_hung or self.phase in ("setup", "compute", "load")
-        is_busy &= not self.is_waiting_for_store
+        image, first_rank = self.image, self.group * self._world.parameters.group_size
+        is_live = self.generation is not None and image.point != "exited"
+        is_waiting = is_live and self._is_at_limit()
+        is_blocked = image.point == "exchange" and self._world.now >= self._blocked_at
+        is_busy = is_live and not (is_waiting or is_blocked or self.is_waiting_for_store)
+        is_stalled = is_live and (is_blocked or self._position is not None)
+        scenario = self._world.scenario
         return Progress(
             self.id,
-            self.step,
+            get_step(image.word),
+            get_stage(image.word),
             busy_ranks=(first_rank,) if is_busy else (),
-            blocked_calls=("allreduce",) if self.phase == "exchange" else (),
-            in_flight_balance=self._balances.get(self.generation, 0),
-            has_missed_cut=self._missed_step is not None
-            and self.step + (self.phase == "exchange") > self._missed_step,
+            blocked_calls=("allreduce",) if is_live and is_blocked else (),
+            block_count=image.iteration if is_blocked else 0,
+            is_at_limit=is_waiting and self._limit != NO_LIMIT,
+            is_stopped=self.is_stopped,
+            is_awaited=self.is_loading and not self.is_waiting_for_store,
+            traffic=self.links.measure_traffic() if is_stalled else (),
             is_computing=is_busy and not self.is_hung,
+            step_count=None if scenario.is_open_ended else scenario.step_count,
         )
 
-    def _call_later(self, delay, callback, *arguments):
-        self._host.call_later(delay, self._call, self._interruption_count, callback, arguments)
+    def _call_later(self, kind, delay, callback, *arguments):
+        self._host.call_later(delay, self._call, kind, self._serials[kind], callback, arguments)
 
-    def _call(self, interruption_count, callback, arguments):
-        if self.is_alive and not self.is_hung and interruption_count == self._interruption_count:
+    def _call(self, kind, serial, callback, arguments):
+        if self.is_alive and serial == self._serials[kind]:
             callback(*arguments)
 
-    def _detach(self):
-        self.generation = None
-        for peer in list(self._peers):
-            self._close_connection(peer)
-
-    def _close_connection(self, peer):
-        generation = self._peers.pop(peer)
-        if self._world.network.can_send(self._host.id, peer._host.id):
-            peer._report_link_failure(self._host.id, generation, self.id)
-
-    def _end_stream(self, kind):
-        if self.stream:
-            self.stream.send(kind)
-        self.stream = None
-
-    def _capture_wave(self):
-        """Ranks whose steps cannot be replayed give their state only at a hold."""
-        if self.stream is None or self.stream.is_captured:
-            return
-        if self._world.scenario.write_probability == 1 and self._held_capture_id is None:
-            self._end_stream("end")
-            return
-        self.stream.is_captured = True
-        self._forward("piece", self.step, self.state)
-        if self._held_capture_id:
-            self._forward("digest", self._held_capture_id, self.state)
-
-    def _forward(self, kind, *payload):
-        if self.stream and self.stream.is_captured:
-            self.stream.send(kind, *payload)
-
     def _report(self, event):
-        self._call_later(0.0, self._host.deliver, event)
+        self._call_later("load", 0.0, self._host.deliver, event)
 
-    def _report_link_failure(self, node_id, generation, instance_id):
-        event = events.LinkFailed(LinkFailure(node_id, generation, instance_id, self.id))
-        self._call_later(self._world.network.draw_delay(), self._host.deliver, event)
+    def _end_cut(self, is_held):
+        self._serials["cut"] += 1
+        self._limit, self._cut_id, self._frozen_at, self._position = NO_LIMIT, None, None, None
+        self.is_held, self._is_approaching = is_held, False
 
-    def _replay(self):
-        key = (self.launch_id, self.group)
-        if key not in self._host.cache or key in self._host.corrupt_keys:
-            self._host.report_corruption(key)
-            self.fail("mismatch")
-        elif self._world.pending_mismatch_count:
-            self._world.pending_mismatch_count -= 1
-            self.fail("mismatch")
-        else:
-            self.step, self.state = 1, compute_expected_states(self._group_count, 1)[self.group]
-            self._finish_setup()
+    def _is_at_limit(self):
+        limit = min(self._limit, NO_LIMIT if self._may_return else RETURN_WORD)
+        return self.image.point in ("boundary", "unlaunched") and self.image.word >= limit
 
-    def _finish_setup(self):
-        self.phase, self.position = "held", self.launch_id
-        seconds, scenario = self._world.now - self._start_time, self._world.scenario
-        step_count = None if scenario.is_open_ended else scenario.step_count
-        self._host.deliver(events.SetupDone(self.id, 1, step_count, seconds))
+    def _finish_freeze(self):
+        image, has_exited = self.image, self.image.point == "exited"
+        words = () if has_exited else (image.word,) if self._is_at_limit() else None
+        obstacle = "injected obstacle" if self._world.now < self.obstructed_until else None
+        self._position = Position(
+            image.word, words, has_exited, obstacle, self.links.compute_balance()
+        )
+        self._report(events.Frozen(self.id, self._cut_id, self._position))
 
-    def _wait_for_store(self, callback, *arguments):
+    def _finish_capture(self, order):
+        """The snapshot has what has arrived until now, as that of a file server has."""
+        self.image.capture_seconds[order.checkpoint_id] = self.image.work_seconds
+        bundle = Bundle(order.checkpoint_id, self.group, order.step, self.image.create_copy())
+        self._world.invariants.check_capture(bundle)
+        if order.is_hold:
+            self.is_held, self.position = True, order.checkpoint_id
+        seconds = self._world.scenario.capture_seconds
+        summary = CaptureSummary(order.checkpoint_id, order.step, GROUP_BYTES, seconds)
+        self._host.finish_capture(events.CaptureDone(self.id, order.cut_id, summary), bundle)
+
+    def _load(self, checkpoint_id):
+        key, host = (checkpoint_id, self.group), self._host
+        require(key in host.cache, f"{self.id} must load {key}, which is not cached")
+        self._serials["load"] += 1
+        self._end_cut(is_held=True)
+        self.links.detach()
+        self.is_loading, self.position = True, None
+        if not host.is_sandbox_stuck:
+            seconds = self._world.draw(self._world.scenario.capture_seconds)
+            self._call_later(
+                "load", seconds, self._finish_load, host.cache[key], key in host.corrupt_keys
+            )
+
+    def _wait_for_store(self, kind, callback, *arguments):
         """Return whether `callback` must be repeated, because output files need the store."""
         is_reachable = self._world.store.is_reachable(self._host)
         self.is_waiting_for_store = self._world.scenario.has_output_files and not is_reachable
         if self.is_waiting_for_store:
-            self._call_later(0.4, callback, *arguments)
+            self._call_later(kind, 0.4, callback, *arguments)
         return self.is_waiting_for_store
 
     def _finish_load(self, bundle, is_corrupt):
-        if self._wait_for_store(self._finish_load, bundle, is_corrupt):
+        if self._wait_for_store("load", self._finish_load, bundle, is_corrupt):
             return
-        self.phase = "held"
+        self.is_loading = False
         if bundle.checkpoint_id in self._world.invariants.unusable_ids:
             self._host.deliver(events.LoadFailed(self.id, "output", "injected corruption"))
-            return
-        if is_corrupt:
+        elif is_corrupt:
             self._host.deliver(events.LoadFailed(self.id, "bundle", "injected corruption"))
-            return
-        if bundle.checkpoint_id == self.diverged_id and bundle.state != self.state:
-            self.fail("divergence")
-            return
-        interrupted_step, self.diverged_id = self.step, None
-        self.position, self.step, self.state = bundle.checkpoint_id, bundle.step, bundle.state
-        self._host.deliver(events.LoadDone(self.id, bundle.step, interrupted_step))
+        else:
+            interrupted_step, self.image = get_step(self.image.word), bundle.image.create_copy()
+            self.position, self.is_hung, self._omitted_message = bundle.checkpoint_id, False, None
+            self._host.deliver(events.LoadDone(self.id, bundle.step, interrupted_step))
 
-    def _reach_boundary(self):
-        self._capture_wave()
-        is_at_end = self.step == self._world.step_count
-        stride = self._world.scenario.boundary_stride
-        if self.step > 1 and self.step % stride and not is_at_end:
-            self._begin_exchange()
-        elif self._capture and (0 <= self.step - self._capture.step < stride or is_at_end):
-            self._take_capture(is_at_end)
-        elif self.phase in ("held", "exited"):
-            return
-        elif is_at_end:
-            self.phase = "end"
-            if not self._has_reported_end:
-                self._has_reported_end = True
-                self._report(events.EndReached(self.id, self.step))
-        elif self._limit is None or self.step < self._limit:
-            self._begin_exchange()
+    def _suspend(self):
+        """Cancel the program's timers. `_run` sets them again."""
+        self._serials["program"] += 1
+        if self._computing_since is not None:
+            image, self._computing_since, start_time = self.image, None, self._computing_since
+            seconds = min(image.remaining_seconds, self._world.now - start_time)
+            image.remaining_seconds -= seconds
+            image.work_seconds += seconds
+            self._world.invariants.check_risk(self)
 
-    def _take_capture(self, is_at_end):
-        order, self._capture = self._capture, None
-        self._world.invariants.cut_steps[self.group].add(self.step)
-        seconds = self._world.scenario.capture_seconds
-        bundle = Bundle(order.checkpoint_id, self.group, self.step, self.state)
-        summary = CaptureSummary(order.checkpoint_id, self.step, is_at_end, 0, GROUP_BYTES, seconds)
-        if order.is_hold and self.phase != "exited":
-            self._is_held_by_cut = self._is_held_by_cut or self.phase != "held"
-            self.phase, self.position = "held", order.checkpoint_id
-            self._held_capture_id = order.checkpoint_id
-            self._forward("digest", order.checkpoint_id, self.state)
-        self._call_later(seconds, self._host.finish_capture, self, summary, bundle)
-        self._reach_boundary()
+    def _run(self):
+        image, scenario = self.image, self._world.scenario
+        if self.is_stopped:
+            return
+        if image.point == "exited" or self._is_at_limit():
+            if image.point == "boundary" and image.word >= RETURN_WORD:
+                self._report(events.ReturnReached(self.id))
+            if self._is_approaching:
+                self._report(events.BoundaryReached(self.id, self._cut_id))
+            return
+        if image.point == "unlaunched":
+            image.point, image.remaining_seconds = "setup", self._world.draw(scenario.setup_seconds)
+            image.word = encode_step(Stage.SETUP, 0) if scenario.boundary_stride else 0
+        elif image.point == "boundary":
+            if image.word >= RETURN_WORD:
+                self._world.invariants.check_return()
+            self._begin_exchange()
+        if image.point == "exchange":
+            self._send_messages()
+            self._finish_exchange()
+        else:
+            self._compute()
 
     def _begin_exchange(self):
-        self.phase = "exchange"
-        tag = (self.generation, self.step)
-        self._inbox.setdefault(tag, {})[self.group] = self.state
-        deadline = self._world.now + self._world.parameters.failure_timeout_seconds
-        for group in self.stencil_groups:
-            if group != self.group:
-                defect, self.next_send_defect = self.next_send_defect, None
-                if defect is not None:
-                    self._world.failed_attempts.add(self.attempt)
-                self._count_message(self.generation, defect != "omitted")
-                route = self._host.routes[group]
-                if route is not None and defect is None:
-                    self._send(group, route, tag, self.state, deadline)
-        self._finish_exchange()
+        image = self.image
+        image.point, self._blocked_at = "exchange", self._world.now + BLOCKED_SECONDS
+        image.inbox[image.iteration, self.group] = image.state
+        peers = (group for group in self.stencil_groups if group != self.group)
+        image.outbox += [(group, image.iteration, image.state) for group in peers]
 
-    def _count_message(self, generation, count):
-        self._balances[generation] = self._balances.get(generation, 0) + count
-
-    def _send(self, group, route, tag, state, deadline):
-        """A message on a broken connection is lost. A new connection is tried until it opens."""
-        world, generation = self._world, tag[0]
-        if self.generation != generation or self._host.routes[group] != route:
-            return
-        host = world.hosts[route.node_id]
-        peer = host.instances.get(route.instance_id)
-        is_reachable = not host.is_silent and world.network.can_exchange(self._host.id, host.id)
-        if is_reachable and peer is not None and peer._accepts(self, generation):
-            self._peers[peer] = peer._peers[self] = generation
-            peer._count_message(generation, -1)
-            peer._inbox.setdefault(tag, {})[self.group] = state
-            host.run(peer._finish_exchange)
-            return
-        if world.now >= deadline or (is_reachable and not host.is_alive):
-            self._report_link_failure(host.id, generation, route.instance_id)
-            if peer in self._peers:
-                return
-            deadline = world.now + world.parameters.failure_timeout_seconds
-        self._call_later(
-            world.draw(0.1 if is_reachable else 0.5), self._send, group, route, tag, state, deadline
-        )
-
-    def _accepts(self, sender, generation):
-        route = self._host.routes[sender.group]
-        return self.generation == generation and route and route.instance_id == sender.id
+    def _send_messages(self):
+        for message in list(self.image.outbox):
+            defect, self.next_send_defect = self.next_send_defect, None
+            if defect is not None:
+                self._world.failed_attempts.add(self.attempt)
+            if defect == "omitted":
+                self._omitted_message = message
+            if message == self._omitted_message:
+                continue
+            if self.links.send(message[0], message[1:], is_lost=defect == "lost"):
+                self.image.outbox.remove(message)
+                self.image.sent_counts[message[0]] += 1
+        if any(message != self._omitted_message for message in self.image.outbox):
+            self._call_later("program", self._world.draw(0.1), self._run)
 
     def _finish_exchange(self):
-        tag = (self.generation, self.step)
-        if self.phase == "exchange" and len(self._inbox.get(tag, ())) == len(self.stencil_groups):
-            states = self._inbox.pop(tag)
-            self.phase = "compute"
-            seconds = self._world.draw(self._world.scenario.step_seconds)
-            self._world.invariants.check_risk(self, seconds)
-            self._call_later(seconds, self._finish_step, tuple(map(states.get, sorted(states))))
+        image = self.image
+        keys = [(image.iteration, group) for group in self.stencil_groups]
+        if not image.outbox and all(key in image.inbox for key in keys):
+            image.point = "compute"
+            image.remaining_seconds = self._world.draw(
+                self._world.get_step_seconds(image.iteration)
+            )
+            self._serials["program"] += 1
+            self._compute()
 
-    def _finish_step(self, states):
-        self._world.invariants.check_states(self, states)
-        if self.has_returned:
-            if self._wait_for_store(self._finish_step, states):
-                return
-            self.phase = "exited"
-            self._host.deliver(events.InstanceExited(self.id))
+    def _compute(self):
+        self._computing_since = self._world.now
+        self._call_later("program", self.image.remaining_seconds, self._finish_computation)
+
+    def _finish_computation(self):
+        if self.is_hung:
             return
-        self.step, self.state = self.step + 1, compute_next_state(self.group, states)
-        if self.stream and self.stream.is_captured:
-            if self._world.random.random() < self._world.scenario.write_probability:
-                self._end_stream("end")
-            self._forward("step", states)
-        if self.group == 0:
-            seconds = self._world.scenario.step_seconds
-            self._host.record(history.StepReached(self.id, 0, self.step, seconds))
-        if self.step == 1:
-            self._finish_setup()
-            self._host.add_bundle_later(Bundle(self.launch_id, self.group, 0, 0))
+        self._suspend()
+        image, world, stride = self.image, self._world, self._world.scenario.boundary_stride
+        if image.point == "setup":
+            self._begin_exchange()
+        elif image.iteration < world.step_count:
+            self._finish_iteration()
+            if stride and image.iteration == world.step_count:
+                image.point, image.word = "boundary", encode_step(Stage.RETURNED, image.iteration)
+            elif stride and image.iteration % stride == 0:
+                image.point, image.word = "boundary", encode_step(Stage.STEPS, image.iteration)
+            else:
+                self._begin_exchange()
+            if self.group == 0:
+                step, seconds = get_step(image.word), world.scenario.step_seconds
+                self._host.record(history.StepReached(self.id, 0, step, seconds))
+        elif self._wait_for_store("program", self._finish_computation):
+            return
         else:
-            self.phase, self.position = "boundary", None
-            self._reach_boundary()
+            self._finish_iteration()
+            image.point = "exited"
+            self._host.deliver(events.EndReached(self.id))
+        self._run()
+
+    def _finish_iteration(self):
+        image = self.image
+        states = tuple(image.inbox.pop((image.iteration, group)) for group in self.stencil_groups)
+        self._world.invariants.check_states(self, states)
+        image.iteration, image.state = image.iteration + 1, compute_next_state(self.group, states)
+        self._world.highest_step = max(self._world.highest_step, image.iteration)

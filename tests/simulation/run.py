@@ -8,7 +8,7 @@ from tests.simulation.scenarios import Scenario
 from tests.simulation.world import World
 from tideover.analysis.checker.promises import check_history
 from tideover.analysis.summary import summarize
-from tideover.protocol.history import NodeKilled, RecoveryFinished
+from tideover.protocol.history import NodeKilled
 
 SEED_COUNT = 6
 
@@ -22,14 +22,7 @@ def run_scenario(scenario, trace=None):
     if scenario.clock_offset_seconds:
         for verdict in check_world(world, list_entries_of_separate_machines(world)):
             require(not verdict.violations, f"partial {verdict.promise}: {verdict.violations[:1]}")
-    # A relaunch is the only way to recover from a loss after `job.run` has returned.
-    last_relaunch = ("relaunch", world.step_count)
-    entries = [
-        entry
-        for entry in world.entries
-        if not (isinstance(entry, RecoveryFinished) and (entry.kind, entry.step) == last_relaunch)
-    ]
-    summary = summarize(entries, "finished")
+    summary = summarize(world.entries, "finished")
     for name in () if world.are_spares_drained else scenario.forbidden_counts:
         require(not getattr(summary, name), f"{name} is {getattr(summary, name)}; expected 0")
     for name in world.notice_bounds.list_forbidden_counts():

@@ -41,7 +41,6 @@ FAULT_KINDS = (
     "corrupt_cache",
     "corrupt_store",
     "rank_crash",
-    "replay_mismatch",
     "no_capacity",
     "stop",
     "rank_hang",
@@ -51,10 +50,7 @@ FAULT_KINDS = (
     "agent_error",
     "lost_message",
     "deadlock",
-    "divergence",
-    "broken_stream",
-    "stalled_stream",
-    "missed_capture",
+    "obstacle",
 )
 
 
@@ -77,9 +73,9 @@ class Fault:
 class Scenario:
     """Fault times count from the first step. The summary must have 0 for `forbidden_counts`.
 
-    Ranks can be stopped or captured only at multiples of `boundary_stride`, as under `--exec`.
-    A step writes a file, which ends its shadow, with `write_probability`. A shadow's step takes
-    `replay_time_factor` times as long as its primary's. With `is_link_shared`, fetches and waves
+    Only every `boundary_stride`-th iteration ends at a step boundary. With 0 none does, and the
+    program has no `job.run`. `long_steps` has (iteration, seconds) pairs. A message between ranks
+    is in flight for `wire_seconds`. With `is_link_shared`, fetches
     divide the rate of their source's and their target's link. With `store_bundle_seconds`, uploads
     and downloads do too, and share a store that moves one bundle in that time. A fetch by a node in
     `slow_node_ids` takes `slow_link_factor` times as long, and so does one on `slow_paths`, each a
@@ -108,10 +104,9 @@ class Scenario:
     upload_seconds: float = 0.4
     store_bundle_seconds: float | None = None
     boot_seconds: float = 1.0
-    write_probability: float = 0.0
     boundary_stride: int = 1
-    replay_time_factor: float = 0.7
-    log_share: float = 0.0
+    long_steps: tuple[tuple[int, float], ...] = ()
+    wire_seconds: float = 0.002
     message_delay_seconds: float = 0.01
     store_latency_seconds: float = 0.03
     poll_seconds: float = 0.45
@@ -225,7 +220,6 @@ def _generate_tight_notices(seed):
         store_bundle_seconds=choose([0.5, 2.0, 5.0]),
         boot_seconds=choose([4.0, 15.0, 30.0]),
         settings={
-            "takeover_method": choose(["auto", "live", "copy"]),
             "checkpoint_interval_seconds": choose([8.0, 20.0]),
             "store_interval_seconds": choose([10.0, 600.0]),
             "max_loss_seconds": 600.0,
@@ -326,10 +320,9 @@ def _generate_fault_scenario(seed):
         poll_seconds=choose([0.12] + [0.45] * 9),
         clock_offset_seconds=choose([0.0, 0.05]),
         free_memory_bytes=choose([0, 0, 10**9]),
-        write_probability=choose([0.0, 0.0, 0.0, 0.3, 1.0]),
-        replay_time_factor=choose([0.3, 0.7, 1.0, 2.0]),
+        boundary_stride=choose([1, 1, 1, 0, 0, 7]),
+        wire_seconds=choose([0.002, 0.05, 0.2]),
         settings={
-            "takeover_method": choose(["auto", "live", "live", "copy"]),
             "replica_count": choose([2, 2, 3]),
             "checkpoint_interval_seconds": choose([None, 1.0, 3.0]),
             "store_interval_seconds": choose([None, 2.0, 6.0]),
@@ -388,7 +381,7 @@ def _generate_full_notices(generator, group_count, spare_count):
         return max(1, spare_count), [outage, reclaim]
     if mix == "single":
         trigger = choose([None, "snapshot", "commit", "store_flush"])
-        kind = choose(["reclaim", "reclaim", "false_notice", "broken_stream", "stalled_stream"])
+        kind = choose(["reclaim", "reclaim", "false_notice"])
         return spare_count, [Fault(time, kind, choose(SELECTORS), notice_seconds, trigger)]
     selectors = SELECTORS + WIDE_SELECTORS
     return spare_count, [

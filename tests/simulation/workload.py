@@ -1,20 +1,53 @@
 """The simulated program's state, and its checkpoints."""
 
+import copy
+import dataclasses
 import functools
+from collections import Counter
 from typing import NamedTuple
 
 MAX_FULLY_CONNECTED_GROUP_COUNT = 16
+
+
+@dataclasses.dataclass
+class Image:
+    """All that a checkpoint holds of one group.
+
+    Attributes:
+        point: One of unlaunched, setup, boundary, exchange, compute and exited.
+        iteration: The completed iterations, of which `word` may show only some.
+        remaining_seconds: Of the set-up or the computation.
+        inbox: The states that have arrived, by (iteration, group).
+        outbox: The (group, iteration, state) of each message that no link has taken yet.
+        sent_counts: By peer group, the messages that a link has taken.
+        work_seconds: The computing time so far. `capture_seconds` has it for each checkpoint.
+    """
+
+    state: int
+    point: str = "unlaunched"
+    iteration: int = 0
+    word: int = 0
+    remaining_seconds: float = 0.0
+    inbox: dict = dataclasses.field(default_factory=dict)
+    outbox: list = dataclasses.field(default_factory=list)
+    sent_counts: Counter = dataclasses.field(default_factory=Counter)
+    received_counts: Counter = dataclasses.field(default_factory=Counter)
+    work_seconds: float = 0.0
+    capture_seconds: dict = dataclasses.field(default_factory=dict)
+
+    def create_copy(self):
+        return Image(**{name: copy.copy(value) for name, value in vars(self).items()})
 
 
 class Bundle(NamedTuple):
     checkpoint_id: str
     group: int
     step: int
-    state: int
+    image: Image
 
     @property
     def digest(self):
-        return f"{self.checkpoint_id}/{self.group}/{self.step}/{self.state:x}"
+        return f"{self.checkpoint_id}/{self.group}/{self.step}/{self.image.state:x}"
 
 
 @functools.cache

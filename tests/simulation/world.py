@@ -33,8 +33,7 @@ class World(Scheduler):
         self.step_count = math.inf if scenario.is_open_ended else scenario.step_count
         # The attempts that an injected defect of the ranks has spoiled.
         self.failed_attempts = set()
-        self.pending_mismatch_count = 0
-        self.pending_divergence_count = 0
+        self.highest_step = 0
         self.no_capacity_until = 0.0
         self._trace = trace
         self._booting_count = 0
@@ -54,7 +53,10 @@ class World(Scheduler):
 
     def run(self):
         """Run until the job has finished and every agent has exited."""
-        run_seconds = 3 * self.scenario.step_count * self.scenario.step_seconds
+        run_seconds = (
+            3 * self.scenario.step_count * (self.scenario.step_seconds + self.scenario.wire_seconds)
+        )
+        run_seconds += 3 * sum(dict(self.scenario.long_steps).values())
         records = self.store.records
         while records[-1].kind != "finish" or self.get_live_hosts():
             self.run_next()
@@ -65,6 +67,9 @@ class World(Scheduler):
     def draw(self, mean):
         spread = self.scenario.time_spread
         return mean * (1 - spread + 2 * spread * self.random.random())
+
+    def get_step_seconds(self, iteration):
+        return dict(self.scenario.long_steps).get(iteration, self.scenario.step_seconds)
 
     def draw_bool(self):
         return self.random.random() < 0.5
@@ -108,10 +113,6 @@ class World(Scheduler):
             if self.list_awaited_hosts() or self._booting_count:
                 return
             self._start_index = tail.index
-            if tail.failure:  # The user accepts the divergence.
-                self.parameters = msgspec.structs.replace(
-                    self.parameters, is_divergence_fatal=False
-                )
         usable_count = sum(not host.is_warned for host in live_hosts) + self._booting_count
         for _ in range(self.scenario.group_count + self.scenario.spare_count - usable_count):
             self._booting_count += 1

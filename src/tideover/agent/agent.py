@@ -66,8 +66,6 @@ IDLE_SLOWDOWN = 5
 TIMER_RESOLUTION_SECONDS = 0.001
 # Larger jobs sample twice per heartbeat: any agent's wake-up can delay a step of the whole job.
 MAX_FINELY_SAMPLED_NODE_COUNT = 100
-# The failures of ranks that a lack of memory or disk space can cause.
-EXPLAINED_FAILURES = ("error", "crash", "mismatch")
 
 
 class Agent:
@@ -204,7 +202,7 @@ class Agent:
 
     def _submit(self, event: events.Event) -> None:
         """Events are applied at once, and instructions follow after all events that are ready."""
-        if isinstance(event, events.InstanceFailed) and event.failure.kind in EXPLAINED_FAILURES:
+        if isinstance(event, events.InstanceFailed):
             self._context.tasks.start(self._submit_failure(event))
         else:
             self._apply(event)
@@ -222,9 +220,6 @@ class Agent:
                 return  # A member's heartbeat can wait for the poll of the next sample.
             case events.Received(message=Ping()) if self._ticker.is_idle:
                 return
-            case events.Noticed():
-                for instance in self._ranks.instances.values():
-                    instance.record_notice()
             case events.CaptureDone():
                 if (
                     captured := self._ranks.instances.get(event.instance_id)
@@ -282,8 +277,7 @@ class Agent:
             case instructions.InstanceInstruction():
                 self._ranks.execute(instruction)
             case instructions.StartFetch():
-                is_bootstrap = instruction.key[0] == self._ranks.plan.header.launch_id
-                transfers.start_fetch(instruction, is_bootstrap=is_bootstrap)
+                transfers.start_fetch(instruction)
             case instructions.CancelFetch():
                 transfers.cancel_fetch(instruction.key)
             case instructions.StartUpload():
@@ -320,8 +314,6 @@ class Agent:
                 await self._ranks.accept_rank_connection(connection, request)
             case requests.FileRequest():
                 await self._ranks.accept_file_connection(connection, request)
-            case requests.FenceRequest():
-                await self._ranks.serve_fence(connection, request)
             case requests.PiecesRequest():
                 await send_pieces(self._context, connection, request)
             case requests.StatusRequest():
@@ -369,12 +361,10 @@ class Agent:
             instances = self._ranks.instances.values()
             measurements = Measurements(
                 step_seconds=max((item.step_seconds for item in instances), default=0.0),
-                setup_seconds=max((item.setup_seconds for item in instances), default=0.0),
-                capture_seconds=max((item.captures.pause_seconds for item in instances), default=0),
+                capture_seconds=max((item.cuts.pause_seconds for item in instances), default=0),
                 transfer_seconds=self._transfers.transfer_seconds,
                 upload_seconds=self._transfers.upload_seconds,
                 free_memory_bytes=self._resources.free_bytes,
-                log_share=self._ranks.log_share,
                 checkpoint_seconds=self._ranks.slowdown.checkpoint_seconds,
                 flush_share=self._ranks.slowdown.flush_share,
                 longest_step_seconds=max(
@@ -462,6 +452,8 @@ class Agent:
                 self._loop.call_soon(self._submit, events.Noticed(request.notice_seconds))
             case supervisor_messages.RequestStop():
                 self._loop.call_soon(self._submit, events.StopRequested())
+            case supervisor_messages.SetStepGate():
+                self._ranks.set_gate(request.step)
             case supervisor_messages.SetPartition():
                 partition = self._context.network.partition
                 partition.set(request.is_partitioned, request.is_store_reachable)

@@ -114,7 +114,7 @@ class NodeResources:
         cache = self._context.cache
         sizes = dict.fromkeys(cache.local_groups, 0)
         for (_, group), bundle in cache.bundles.items():
-            if group in sizes and not bundle.is_wave:
+            if group in sizes:
                 sizes[group] = max(sizes[group], sum(map(get_capacity, bundle.byte_counts)))
         return sum(sizes.values())
 

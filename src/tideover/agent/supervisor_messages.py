@@ -73,6 +73,12 @@ class SetPartition(SupervisorMessage, frozen=True):
     is_store_reachable: bool = True
 
 
+class SetStepGate(SupervisorMessage, frozen=True):
+    """No rank of the node goes beyond `step` completed steps, at least 1, until the gate moves."""
+
+    step: int | None
+
+
 class SetBreakpoints(SupervisorMessage, frozen=True):
     """After it records the start of one of `phases`, the agent waits for `Continue`."""
 
@@ -92,4 +98,6 @@ class Continue(SupervisorMessage, frozen=True):
 ToSupervisor = (
     EntryRecorded | LinesBatch | ErrorTextPrinted | StatusChanged | AgentFailed | BreakpointReached
 )
-FromSupervisor = DeliverNotice | RequestStop | SetPartition | SetBreakpoints | Continue
+FromSupervisor = (
+    DeliverNotice | RequestStop | SetPartition | SetStepGate | SetBreakpoints | Continue
+)

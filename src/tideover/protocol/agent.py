@@ -8,7 +8,6 @@ from tideover.protocol.identifiers import NO_BALLOT, Ballot
 from tideover.protocol.instance import InstanceState
 from tideover.protocol.instructions import Output
 from tideover.protocol.messages import (
-    DigestMismatch,
     Directive,
     LinkFailure,
     Measurements,
@@ -20,7 +19,7 @@ from tideover.protocol.messages import (
 )
 from tideover.protocol.parameters import Parameters
 from tideover.protocol.records import JobFailure
-from tideover.protocol.risk import compute_max_risk
+from tideover.protocol.risk import PAUSE_SHARE
 from tideover.protocol.store_probe import StoreProbe
 
 
@@ -50,7 +49,6 @@ class AgentState:
         self._notice_seconds: float | None = None
         self._is_stop_requested = self._is_draining = self._has_user_drain = False
         self._error: JobFailure | None = None
-        self._digest_mismatch: DigestMismatch | None = None
         self._fault: NodeFault | None = None
         self._interrupted_step = 0
         self._contingency_id: str | None = None
@@ -63,13 +61,10 @@ class AgentState:
                 instance = self._instances[event.instance_id]
                 instance.handle(event)
                 self._interrupted_step = max(self._interrupted_step, instance.interrupted_step)
-                self._track_divergence(event, instance)
             case events.EvidenceSaved():
                 self.evidence_ids.discard(event.instance_id)
             case events.NodeFaulted():
                 self._fault = self._fault or event.fault
-            case events.DigestDiffered():
-                self._digest_mismatch = self._digest_mismatch or event.mismatch
             case events.BundleEvent():
                 failure = self.cache.handle(event, now)
                 # A spare that has lost the coordinator is probably the one that is cut off.
@@ -160,7 +155,6 @@ class AgentState:
             stopped_run_index=self._stopped_run_index,
             quarantined_ids=self.directive.quarantined_ids,
             failure=self.directive.failure,
-            digest_mismatch=self._digest_mismatch,
             refusals=self.cache.list_refusals(),
             fault=self._fault,
             is_saving_evidence=bool(self.evidence_ids),
@@ -194,22 +188,10 @@ class AgentState:
             if sample.instance_id == instance_id and instance.report.phase == "running":
                 instance.note_interruption(sample.step)
         self._interrupted_step = max(self._interrupted_step, instance.interrupted_step)
-        saves_evidence = self.directive.failure is not None and instance.report.phase != "pending"
+        saves_evidence = self.directive.failure is not None
         if saves_evidence:
             self.evidence_ids.add(instance_id)
         instance.stop(saves_evidence=saves_evidence)
-
-    def _track_divergence(self, event: events.InstanceEvent, instance: InstanceState) -> None:
-        """A divergence must reach a coordinator even if its instance is removed first."""
-        mismatch = self._digest_mismatch
-        if mismatch and mismatch.instance_id != event.instance_id:
-            mismatch = None
-        if isinstance(event, events.InstanceFailed) and event.failure.kind == "divergence":
-            self._error = self._error or JobFailure(event.failure.message, mismatch is not None)
-        elif isinstance(event, events.InstanceFailed) and event.failure.kind == "inexact":
-            self._error = JobFailure(event.failure.message, is_permanent=True)
-        elif mismatch and instance.report.position == mismatch.checkpoint_id:
-            self._digest_mismatch = None  # The load has compared the states, and they are equal.
 
     def _is_in_contingency(self) -> bool:
         contingency = self.directive.contingency
@@ -221,8 +203,7 @@ class AgentState:
 
     def _reconcile(self, now: float) -> None:
         launch_id = self.plan.header.launch_id
-        step_seconds = self._sample.measurements.step_seconds
-        max_seconds = compute_max_risk(self._parameters.max_loss_seconds, step_seconds)
+        max_seconds = PAUSE_SHARE * self._parameters.max_loss_seconds
         for order in self.directive.instances if launch_id else ():
             if order.instance_id not in self._instances:
                 self._instances[order.instance_id] = InstanceState(

@@ -8,13 +8,12 @@ from tideover.protocol.identifiers import BundleKey
 from tideover.protocol.messages import (
     CaptureSummary,
     ControlMessage,
-    DigestMismatch,
     Failure,
     LinkFailure,
     Measurements,
     NodeFault,
+    Position,
     Progress,
-    ShadowState,
     StoreHeartbeat,
 )
 from tideover.protocol.records import Record
@@ -80,12 +79,6 @@ class ErrorRaised(Event, frozen=True):
     message: str
 
 
-class DigestDiffered(Event, frozen=True):
-    """A shadow has diverged, and that is fatal."""
-
-    mismatch: DigestMismatch
-
-
 class NodeFaulted(Event, frozen=True):
     """This node's disk or memory keeps it from running ranks. It can still serve its bundles."""
 
@@ -123,20 +116,31 @@ class InstanceEvent(Event, frozen=True):
     instance_id: str
 
 
-class SetupDone(InstanceEvent, frozen=True):
-    """The ranks are held before `step`: 1, or 0 for a run without steps."""
-
-    step: int
-    step_count: int | None
-    seconds: float
+class InstanceReady(InstanceEvent, frozen=True):
+    """The instance can load a bundle, or launch its ranks."""
 
 
-class LimitSet(InstanceEvent, frozen=True):
-    checkpoint_id: str
-    step: int
+class CutEvent(InstanceEvent, frozen=True):
+    """Base class of the answers to the phases of a cut."""
+
+    cut_id: str
 
 
-class CaptureDone(InstanceEvent, frozen=True):
+class LimitSet(CutEvent, frozen=True):
+    limit: int
+
+
+class BoundaryReached(CutEvent, frozen=True):
+    pass
+
+
+class Frozen(CutEvent, frozen=True):
+    """Repeated whenever `position.byte_balance` falls."""
+
+    position: Position
+
+
+class CaptureDone(CutEvent, frozen=True):
     summary: CaptureSummary
 
 
@@ -152,25 +156,12 @@ class LoadFailed(InstanceEvent, frozen=True):
     message: str
 
 
-class ShadowChanged(InstanceEvent, frozen=True):
-    """With `checkpoint_id`: every rank has its primary's digest at that hold, before `step`."""
-
-    shadow_id: str
-    state: ShadowState
-    checkpoint_id: str | None = None
-    step: int = 0
+class ReturnReached(InstanceEvent, frozen=True):
+    """The ranks wait at the end of `job.run`."""
 
 
 class EndReached(InstanceEvent, frozen=True):
-    """The ranks wait at the end of `job.run`. Sent at most once between two loads."""
-
-    step: int
-
-
-class InstanceExited(InstanceEvent, frozen=True):
-    """Every rank exited with 0 after `job.run` returned."""
-
-    message_balance: int | None = None
+    """All processes have ended without an error, now or before the loaded checkpoint."""
 
 
 class InstanceFailed(InstanceEvent, frozen=True):

@@ -61,10 +61,10 @@ class InstanceEntry(Entry, frozen=True):
 
 
 class InstanceStarted(InstanceEntry, frozen=True):
-    """Rank processes were created. They run set-up live, or replay it from the bootstrap log."""
+    """A node has got an instance. In formats 1 and 2, `is_replay` marks a replacement."""
 
     launch_id: str
-    is_replay: bool
+    is_replay: bool = False
 
 
 class SetupFinished(InstanceEntry, frozen=True):

@@ -7,10 +7,7 @@ Epoch = tuple[int, int, int]
 """A ballot and a counter that its coordinator raises without a log append."""
 
 BundleKey = tuple[str, int]
-"""(checkpoint id, group). A bundle is the pieces of one group of ranks for one checkpoint.
-
-The bootstrap logs of a group are a bundle too, with the launch id as its checkpoint id.
-"""
+"""(checkpoint id, group). A bundle is the pieces of one group of ranks for one checkpoint."""
 
 NO_BALLOT: Ballot = (0, 0)
 NO_EPOCH: Epoch = (0, 0, 0)

@@ -96,26 +96,27 @@ class IdleDetector:
         if not self._is_enabled or now < self._active_until:
             return False
         agent, since = self._node.agent, now - self._max_silence_seconds
-        if agent.directive.cut or agent.directive.fetches or agent.deadline is not None:
+        is_cutting = agent.directive.cut is not None and agent.directive.cut.phase != "approach"
+        if is_cutting or agent.directive.fetches or agent.deadline is not None:
             return False
         if any(time < now - self._period_seconds / 2 for time in self._read_at.values()):
             return False
         if self._node.coordinator is None:
-            is_waiting = any(not item.busy_ranks for item in self._progress)
+            is_waiting = any(not item.is_active for item in self._progress)
             return self._node.election.heard_at >= since and not is_waiting
         is_heard = next(iter(self._heard_at.values()), now) >= since
         return self._is_job_steady and is_heard and not self._is_job_stalled()
 
     def _note_progress(self, connection_id: str, progress: tuple[Progress, ...]) -> bool:
         """Return whether no rank of the job computes, which may be a deadlock."""
-        if any(item.busy_ranks for item in progress):
+        if any(item.is_active for item in progress):
             self._busy_connection_ids.add(connection_id)
             return False
         self._busy_connection_ids.discard(connection_id)
         return self._is_job_stalled()
 
     def _is_job_stalled(self) -> bool:
-        return not (self._busy_connection_ids or any(item.busy_ranks for item in self._progress))
+        return not (self._busy_connection_ids or any(item.is_active for item in self._progress))
 
     def _forget_connection(self, connection_id: str) -> None:
         self._heard_at.pop(connection_id, None)

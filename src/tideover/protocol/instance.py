@@ -1,34 +1,34 @@
 """The agent's state machine for one instance: the rank processes of one group.
 
-    pending -> starting -> held <-> running -> finishing -> exited
-                            ^ |        |
-                            | v        |
-                           loading <---+                (any phase) -> failed
+    starting -> held <-> running
+                 ^ |        |
+                 | v        |
+                loading <---+                (any phase) -> failed
 
 Invariant: an instance enters a generation only from `held`, with the state of that generation's
-position. Inside its generation it may hold and resume freely. A held standby may shadow the
-routed instance; it gets the position of a hold only when the plan routes to it during that hold.
+position. Inside its generation it may hold and resume freely. Ranks that a cut has frozen stay so
+for as long as the directive has that cut.
 """
 
 import math
 from typing import Any
 
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from tideover.protocol import events, history, instructions
 from tideover.protocol.cache import CacheState
-from tideover.protocol.identifiers import Ballot, Epoch
+from tideover.protocol.identifiers import Ballot
 from tideover.protocol.instructions import Output
 from tideover.protocol.messages import (
+    CaptureSummary,
     Cut,
+    CutReport,
     Directive,
     InstanceOrder,
     InstanceReport,
     Pause,
     Plan,
     PlanHeader,
-    ShadowReport,
 )
 from tideover.protocol.risk import RiskClock
 
@@ -46,7 +46,7 @@ class InstanceState:
     def __init__(
         self, order: InstanceOrder, launch_id: str, cache: CacheState, output: Output
     ) -> None:
-        self.report = InstanceReport(order.instance_id, order.group, launch_id, "pending")
+        self.report = InstanceReport(order.instance_id, order.group, launch_id, "starting")
         self.unusable_id: str | None = None
         self.interrupted_step = 0
         self.risk_clock = RiskClock()
@@ -59,29 +59,21 @@ class InstanceState:
         self._loading = ("", "")
         self._loading_copy_id: object = None
         self._cut: Cut | None = None
-        self._is_capture_requested = False
         self._standby_order = order  # The last one that named a hold.
-        self._pause_id: str | None = None  # That of the limit at which the ranks wait for a commit.
-        self._pause_count = 0
         self._max_risk_seconds = math.inf
         self._committed_id: str | None = None
-        self._shadow_generation: Epoch | None = None
-        self._shadow_hold_id: str | None = None
+        self._may_return = self._has_logged_exit = False
+        output.append(instructions.StartInstance(self._id, self._group))
+        self._record(history.InstanceStarted, launch_id=launch_id)
 
     def handle(self, event: events.InstanceEvent) -> None:
         """Apply an event from the ranks. One that a later instruction overtook is ignored."""
         phase = self.report.phase
         match event:
-            case events.SetupDone() if phase == "starting":
-                self._hold(self.report.launch_id, event.step)
-                self._update(step_count=event.step_count)
-                self._record(history.SetupFinished, seconds=event.seconds)
-            case events.LimitSet() if self._is_cutting(event.checkpoint_id):
-                self._update(limit=(event.checkpoint_id, event.step))
-            case events.LimitSet() if event.checkpoint_id == self._pause_id:
-                self._update(pause=Pause(self._committed_id, event.step))
-            case events.CaptureDone() if self._is_cutting(event.summary.checkpoint_id):
-                self._finish_capture(event)
+            case events.InstanceReady() if phase == "starting":
+                self._hold(self.report.launch_id, 0)
+            case events.CutEvent() if self.report.cut and self.report.cut.cut_id == event.cut_id:
+                self._apply_answer(self.report.cut, event)
             case events.LoadDone() if phase == "loading":
                 checkpoint_id, digest = self._loading
                 self._hold(checkpoint_id, event.step)
@@ -106,29 +98,15 @@ class InstanceState:
                     self._output.append(
                         history.BundleUnusable(self.unusable_id, self._group, cause="output")
                     )
-            case events.ShadowChanged() if self._is_shadowing(event.shadow_id):
-                self._update(shadow=ShadowReport(event.shadow_id, event.state, event.checkpoint_id))
-                if event.checkpoint_id is not None:
-                    self._held_step = event.step
-                    self._record(
-                        history.Synchronized, checkpoint_id=event.checkpoint_id, step=event.step
-                    )
+            case events.ReturnReached() if phase in ("running", "held"):
+                self._update(has_returned=True)
             case events.EndReached() if phase in ("running", "held"):
-                self._update(end_step=event.step)
-            case events.InstanceExited() if phase == "finishing":
-                self._update(phase="exited", exit_balance=event.message_balance)
-                self._record(history.InstanceEnded, reason="exited")
+                self._update(has_exited=True)
             case events.InstanceFailed() if phase != "failed":
                 self.note_interruption(event.step)
-                self._release_incomplete_bundles()
-                self._pause_id = None
-                self._update(phase="failed", failure=event.failure, pause=None)
-                self._record(
-                    history.InstanceEnded,
-                    reason=event.failure.message,
-                    is_divergence=event.failure.kind in ("divergence", "inexact") or UNSET,
-                    needs_earlier_commit=event.failure.kind == "no_step" or UNSET,
-                )
+                self._release_incomplete_bundle()
+                self._update(phase="failed", failure=event.failure, pause=None, cut=None)
+                self._record(history.InstanceEnded, reason=event.failure.message)
 
     def note_interruption(self, step: int) -> None:
         """The ranks lose their state of `step`, which counts only if they ran in the job."""
@@ -136,18 +114,16 @@ class InstanceState:
             self.interrupted_step = max(self.interrupted_step, step)
 
     def stop(self, *, saves_evidence: bool) -> None:
-        """Kill the ranks, if they have started. With `saves_evidence`, upload their files."""
-        if self.report.phase == "pending":
-            return
+        """Kill the ranks. With `saves_evidence`, upload their files."""
         self._output.append(instructions.StopInstance(self._id, saves_evidence))
-        if self.report.phase not in ("exited", "failed"):
+        if self.report.phase != "failed" and not self._has_logged_exit:
             self._record(history.InstanceEnded, reason="removed")
-        self._release_incomplete_bundles()
+        self._release_incomplete_bundle()
 
     def bound_risk(self, max_seconds: float, now: float) -> None:
         """Pause the ranks while `max_seconds` or more are at risk. Call this after `reconcile`."""
         self._max_risk_seconds = max_seconds
-        self.risk_clock.advance(now, is_running=self._is_stepping() and self._pause_id is None)
+        self.risk_clock.advance(now, is_running=self._is_working() and not self.report.pause)
         self._update_pause()
 
     def reconcile(
@@ -161,13 +137,7 @@ class InstanceState:
             self._update(is_routed=is_routed)
         if not is_routed and order.position is not None:
             self._standby_order = order
-        if self.report.phase == "pending":
-            is_live = is_routed and header.state == "launching"
-            self._start(header, is_live=is_live, has_commit=directive.committed_id is not None)
-        if self.report.phase in ("pending", "starting", "loading", "failed"):
-            return
-        self._follow_shadow_order(order, plan)
-        if order.shadow_id is not None:
+        if self.report.phase in ("starting", "loading", "failed"):
             return
         is_current = is_routed and self.report.generation == header.generation
         is_at_position = self.report.position is not None and self.report.position == order.position
@@ -177,52 +147,15 @@ class InstanceState:
                 self._load(order)
             return
 
+        if directive.may_return != self._may_return:
+            self._may_return = directive.may_return
+            self._output.append(instructions.SetReturnAllowed(self._id, self._may_return))
         cut = directive.cut
         is_held_at_cut = cut is not None and cut.checkpoint_id == self.report.position
-        # The limit precedes Resume, so that ranks that are held already stay at their step.
+        # The limit precedes Resume, so that ranks that are held at a boundary stay there.
         self._follow_cut(cut if self._cut or not is_held_at_cut else None)
         if self.report.phase == "held" and not is_held_at_cut:
             self._resume(header, ballot)
-        is_ended = self.report.phase == "running" and self.report.end_step is not None
-        if directive.may_return and is_ended and cut is None:
-            self._end_pause()
-            self._update(phase="finishing")
-            self._output.append(instructions.ReturnFromRun(self._id))
-
-    def _start(self, header: PlanHeader, *, is_live: bool, has_commit: bool) -> None:
-        launch_id = self.report.launch_id
-        if is_live:
-            self._cache.expect((launch_id, self._group))
-        elif not self._cache.digests.get((launch_id, self._group)):
-            return
-        generation = header.generation if is_live else None
-        self._update(phase="starting", generation=generation)
-        self._output.append(
-            instructions.StartInstance(self._id, self._group, launch_id, generation, has_commit)
-        )
-        self._record(history.InstanceStarted, launch_id=launch_id, is_replay=not is_live)
-
-    def _follow_shadow_order(self, order: InstanceOrder, plan: Plan) -> None:
-        shadow, header, source = self.report.shadow, plan.header, plan.routes[self._group]
-        if shadow is not None and shadow.shadow_id != order.shadow_id:
-            is_switch = self.report.is_routed and header.generation == self._shadow_generation
-            is_at_hold = is_switch and shadow.checkpoint_id == order.position
-            self._update(shadow=None, position=shadow.checkpoint_id if is_at_hold else None)
-            self._output.append(instructions.StopShadow(self._id))
-        if order.shadow_id is None or source is None or self.report.phase != "held":
-            return
-        if self.report.shadow is None:
-            self._shadow_generation, self._shadow_hold_id = header.generation, None
-            self._update(shadow=ShadowReport(order.shadow_id), position=None, generation=None)
-            self._output.append(
-                instructions.StartShadow(self._id, order.shadow_id, source, header.generation)
-            )
-        if order.position not in (None, self._shadow_hold_id):
-            self._shadow_hold_id = order.position
-            self._output.append(instructions.FinishShadow(self._id))
-
-    def _is_shadowing(self, shadow_id: str) -> bool:
-        return self.report.shadow is not None and self.report.shadow.shadow_id == shadow_id
 
     def _load(self, order: InstanceOrder) -> None:
         if self.report.phase not in ("held", "running") or order.position is None:
@@ -231,10 +164,11 @@ class InstanceState:
         is_loadable = order.position not in (self.unusable_id, self.report.launch_id)
         if digest is None or order.digest not in (None, digest) or not is_loadable:
             return
-        self._end_pause()
+        self._set_pause(None)
         self._loading = (order.position, digest)
         self._loading_copy_id = self._cache.copy_ids[order.position, self._group]
-        self._update(phase="loading", generation=None, position=None, end_step=None)
+        self._update(phase="loading", generation=None, position=None)
+        self._update(has_returned=False, has_exited=False)
         self._output.append(instructions.Load(self._id, order.position))
 
     def _resume(self, header: PlanHeader, ballot: Ballot) -> None:
@@ -251,55 +185,67 @@ class InstanceState:
             self.risk_clock.restart(position, seconds)
         self._has_joined = True
         self._update(phase="running", generation=header.generation, position=None)
-        self._update_pause()  # Its limit precedes Resume too.
+        self._update_pause()  # It precedes Resume too.
         self._output.append(instructions.Resume(self._id, header.generation))
 
     def _follow_cut(self, cut: Cut | None) -> None:
-        if self._cut and (cut is None or cut.checkpoint_id != self._cut.checkpoint_id):
-            if self.report.capture is None:
-                self._output.append(instructions.CancelCut(self._id))
-                self._cache.release((self._cut.checkpoint_id, self._group))
-            self._cut = None
-            self._is_capture_requested = False
-            self._update(limit=None, capture=None)
-        if cut is None or self.report.phase == "finishing":
+        if self._cut and (cut is None or cut.cut_id != self._cut.cut_id):
+            self._output.append(instructions.EndCut(self._id, self.report.phase == "held"))
+            self._release_incomplete_bundle()
+            self._update(cut=None, capture=None)
+        previous, self._cut = self._cut, cut
+        if cut is None or cut.phase == "backoff" or (previous and previous.phase == cut.phase):
             return
-        has_ranks = self.report.phase != "exited"
-        if self._cut is None and has_ranks:
-            self._end_pause()
-            self._output.append(instructions.SetLimit(self._id, cut.checkpoint_id))
-        self._cut = cut
-        if cut.step is not None and not self._is_capture_requested:
-            self._is_capture_requested = True
+        if self.report.cut is None:
+            self._update(cut=CutReport(cut.cut_id))
+            if cut.phase != "output":
+                self._output.append(instructions.SetLimit(self._id, cut.cut_id))
+            elif not self._has_logged_exit:
+                self._has_logged_exit = True
+                self._record(history.InstanceEnded, reason="exited")
+        if cut.phase == "approach":
+            self._output.append(instructions.AwaitBoundary(self._id, cut.limit))
+        elif cut.phase == "freeze":
+            self._output.append(instructions.Freeze(self._id))
+        elif cut.label and (cut.phase == "output" or (previous and previous.phase == "freeze")):
             self._cache.expect((cut.checkpoint_id, self._group))
-            self._output.append(
-                instructions.Capture(self._id, cut.checkpoint_id, cut.step, cut.is_hold)
-            )
+            arguments = (cut.cut_id, cut.checkpoint_id, cut.label.step, cut.is_hold)
+            self._output.append(instructions.Capture(self._id, *arguments, cut.phase == "output"))
 
-    def _is_stepping(self) -> bool:
-        return self.report.phase == "running" and self.report.end_step is None
+    def _apply_answer(self, report: CutReport, event: events.CutEvent) -> None:
+        match event:
+            case events.LimitSet():
+                self._update(cut=replace(report, limit=event.limit))
+            case events.BoundaryReached():
+                self._update(cut=replace(report, has_arrived=True))
+            case events.Frozen():
+                self._update(cut=replace(report, position=event.position))
+            case events.CaptureDone():
+                self._finish_capture(event.summary)
+
+    def _is_working(self) -> bool:
+        report = self.report
+        is_waiting = report.has_exited or (report.has_returned and not self._may_return)
+        is_frozen = report.cut is not None and report.cut.position is not None
+        return report.phase == "running" and not is_waiting and not is_frozen
 
     def _update_pause(self) -> None:
-        report = self.report
+        """An obstacle to a cut can end only while the ranks run."""
         self.risk_clock.note_commit(self._committed_id)
-        has_cut_limit = self._cut is not None and report.capture is None
-        if not self._is_stepping() or self.risk_clock.seconds_at_risk < self._max_risk_seconds:
-            self._end_pause()
-        elif self._pause_id is None and not has_cut_limit:
-            self._pause_count += 1
-            self._pause_id = f"pause-{self._pause_count}"
-            self._output.append(instructions.SetLimit(self._id, self._pause_id))
-        elif report.pause is not None and report.pause.committed_id != self._committed_id:
-            self._update(pause=Pause(self._committed_id, report.pause.step))
+        is_obstructed = self._cut is not None and self._cut.phase == "backoff"
+        is_running = self.report.phase == "running" and not self.report.has_exited
+        is_over_bound = self.risk_clock.seconds_at_risk >= self._max_risk_seconds
+        is_paused = is_running and is_over_bound and not is_obstructed
+        self._set_pause(Pause(self._committed_id) if is_paused else None)
 
-    def _end_pause(self) -> None:
-        if self._pause_id is not None:
-            self._pause_id = None
-            self._update(pause=None)
-            self._output.append(instructions.CancelCut(self._id))
+    def _set_pause(self, pause: Pause | None) -> None:
+        if (pause is None) != (self.report.pause is None):
+            self._output.append(instructions.SetPaused(self._id, pause is not None))
+        if pause != self.report.pause:
+            self._update(pause=pause)
 
-    def _finish_capture(self, event: events.CaptureDone) -> None:
-        summary = replace(event.summary, seconds_at_risk=self.risk_clock.seconds_at_risk)
+    def _finish_capture(self, summary: CaptureSummary) -> None:
+        summary = replace(summary, seconds_at_risk=self.risk_clock.seconds_at_risk)
         self.risk_clock.note_capture(summary.checkpoint_id)
         is_hold = self._cut is not None and self._cut.is_hold
         self._update(capture=summary)
@@ -313,15 +259,10 @@ class InstanceState:
             pause_seconds=summary.pause_seconds,
         )
 
-    def _release_incomplete_bundles(self) -> None:
-        if self.report.phase == "starting" and self.report.generation is not None:
-            self._cache.release((self.report.launch_id, self._group))
-        if self._cut and self.report.capture is None:
+    def _release_incomplete_bundle(self) -> None:
+        if self._cut and self._cut.checkpoint_id and self.report.capture is None:
             self._cache.release((self._cut.checkpoint_id, self._group))
         self._cut = None
-
-    def _is_cutting(self, checkpoint_id: str) -> bool:
-        return self._cut is not None and self._cut.checkpoint_id == checkpoint_id
 
     def _hold(self, position: str, step: int) -> None:
         self._held_step = step

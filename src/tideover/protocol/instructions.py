@@ -7,7 +7,7 @@ import msgspec
 
 from tideover.protocol.history import Entry
 from tideover.protocol.identifiers import BundleKey, Epoch
-from tideover.protocol.messages import ControlMessage, Plan, Route, Source, StoreHeartbeat
+from tideover.protocol.messages import ControlMessage, Plan, Source, StoreHeartbeat
 from tideover.protocol.records import Outcome, Record
 
 
@@ -86,17 +86,9 @@ class InstanceInstruction(Instruction, frozen=True):
 
 
 class StartInstance(InstanceInstruction, frozen=True):
-    """Run set-up and step 0. `SetupDone` or `InstanceFailed`.
-
-    With a generation, the ranks communicate and record the bundle (launch id, group), which gives
-    `BundleReady`. Without one, they replay that bundle. With `has_commit`, an earlier launch has
-    run set-up.
-    """
+    """Prepare to run the ranks of `group`, which are held. `InstanceReady`."""
 
     group: int
-    launch_id: str
-    generation: Epoch | None
-    has_commit: bool = False
 
 
 class StopInstance(InstanceInstruction, frozen=True):
@@ -111,24 +103,44 @@ class StopInstance(InstanceInstruction, frozen=True):
 
 
 class SetLimit(InstanceInstruction, frozen=True):
-    """Set a step limit that no rank has passed, for a cut or for a pause. `LimitSet`."""
+    """Begin a cut: set a limit that no rank has passed. `LimitSet`."""
 
-    checkpoint_id: str
+    cut_id: str
+
+
+class AwaitBoundary(InstanceInstruction, frozen=True):
+    """Move the limit to the step word `limit`. `BoundaryReached`, if the ranks get there."""
+
+    limit: int
+
+
+class Freeze(InstanceInstruction, frozen=True):
+    """Stop the ranks where they are, flush their mappings and drain their links. `Frozen`."""
 
 
 class Capture(InstanceInstruction, frozen=True):
-    """Capture before `step`, or at the end if that comes first, then lift the limit.
+    """Save the frozen ranks and the files. `CaptureDone`, then `BundleReady`.
 
-    `CaptureDone`, then `BundleReady`. An exited instance captures only its output directories.
+    With `is_output`, the ranks have exited and only the files are saved.
     """
 
+    cut_id: str
     checkpoint_id: str
     step: int
     is_hold: bool
+    is_output: bool
 
 
-class CancelCut(InstanceInstruction, frozen=True):
-    """Lift the limit, cancel the capture and let go of the ranks that it holds."""
+class EndCut(InstanceInstruction, frozen=True):
+    """Lift the limit, cancel any capture, and thaw the ranks unless they are held."""
+
+    is_held: bool
+
+
+class SetPaused(InstanceInstruction, frozen=True):
+    """Stop the ranks wherever they are, or let them go on. Paused ranks can still be cut."""
+
+    is_paused: bool
 
 
 class Load(InstanceInstruction, frozen=True):
@@ -137,30 +149,16 @@ class Load(InstanceInstruction, frozen=True):
     checkpoint_id: str
 
 
-class StartShadow(InstanceInstruction, frozen=True):
-    """Have the held ranks follow those of `source`, in waves. `ShadowChanged`, several times."""
-
-    shadow_id: str
-    source: Route
-    generation: Epoch
-
-
-class FinishShadow(InstanceInstruction, frozen=True):
-    """The source holds, so give every rank that does not follow it its state now."""
-
-
-class StopShadow(InstanceInstruction, frozen=True):
-    """End the streams. The ranks keep the state that they have."""
-
-
 class Resume(InstanceInstruction, frozen=True):
     """Let the held ranks go on, in `generation` and with the current routes."""
 
     generation: Epoch
 
 
-class ReturnFromRun(InstanceInstruction, frozen=True):
-    """Let `job.run` return. `InstanceExited` or `InstanceFailed`."""
+class SetReturnAllowed(InstanceInstruction, frozen=True):
+    """Ranks wait at the end of `job.run` unless it `is_allowed`, which it is not at first."""
+
+    is_allowed: bool
 
 
 class BundleInstruction(Instruction, frozen=True):

@@ -10,13 +10,12 @@ from typing import Literal
 import msgspec
 
 from tideover.protocol.identifiers import NO_EPOCH, Ballot, BundleKey, Epoch
-from tideover.protocol.records import FaultCounts, JobFailure, Leader, Outcome, Record
+from tideover.protocol.records import CommitStage, FaultCounts, JobFailure, Leader, Outcome, Record
+from tideover.protocol.steps import Stage
 
-InstancePhase = Literal[
-    "pending", "starting", "held", "loading", "running", "finishing", "exited", "failed"
-]
-ShadowState = Literal["starting", "running", "ready", "diverged", "failed"]
-TakeoverPhase = Literal["preparing", "deferred", "shadowing", "ready", "synchronizing", "copying"]
+InstancePhase = Literal["starting", "held", "loading", "running", "failed"]
+TakeoverPhase = Literal["preparing", "deferred", "copying"]
+CutPhase = Literal["limit", "approach", "freeze", "save", "backoff", "output"]
 PlanState = Literal["waiting", "launching", "restoring", "running"]
 
 
@@ -51,9 +50,9 @@ class PlanHeader(Value, frozen=True):
     Attributes:
         epoch: Rises with every change of the plan.
         generation: Rises with every rollback. Ranks of different generations never communicate.
-        launch_id: The run of the program's set-up that all instances derive from.
+        launch_id: Names the instances that are started together, and their replacements.
         position: The checkpoint at which an instance joins this generation. The launch id stands
-            for the state after step 0.
+            for the state before the program's start.
     """
 
     epoch: Epoch = NO_EPOCH
@@ -84,26 +83,42 @@ class PlanUpdate(Message, frozen=True):
         return Plan(self.header, tuple(routes))
 
 
-class Cut(Value, frozen=True):
-    """A step boundary to capture. `step` is None until every group has reported a limit."""
+class CutLabel(Value, frozen=True):
+    """Where the frozen job is. The fields are those of its `Commit`."""
 
-    checkpoint_id: str
-    step: int | None
-    is_hold: bool
+    step: int
+    is_boundary: bool
+    is_final: bool
+    stage: CommitStage
+
+
+class Cut(Value, frozen=True):
+    """The order to stop all ranks and save them. `coordinator.cut` describes the phases.
+
+    Attributes:
+        cut_id: Names one try. A group stays frozen until the directive no longer has it.
+        limit: From "approach" on, the step word at which the ranks wait.
+        checkpoint_id: With `label` and `is_hold`, given in "save" and "output".
+    """
+
+    cut_id: str
+    phase: CutPhase
+    limit: int = 0
+    checkpoint_id: str = ""
+    label: CutLabel | None = None
+    is_hold: bool = False
 
 
 class InstanceOrder(Value, frozen=True):
     """Run an instance. Unless it is in the current generation, it loads `position`.
 
-    With a `shadow_id` it follows the group's routed instance instead, and `position` is the hold
-    at which it must have the same state. A standby's `seconds_at_risk` are those of that hold.
+    A standby's `seconds_at_risk` are those of the hold that it loads.
     """
 
     instance_id: str
     group: int
     position: str | None
     digest: str | None
-    shadow_id: str | None = None
     seconds_at_risk: float = 0.0
 
 
@@ -154,7 +169,7 @@ class Directive(Message, frozen=True):
         retained_ids: Bundles of any other checkpoint are released.
         committed_id: The newest recorded commit, whose output files may be published.
         final_publications: Bundles of the recorded output commit to publish.
-        may_return: The last step is committed, so `job.run` returns.
+        may_return: The state at the end of `job.run` is saved, so it returns.
         is_dismissed: Nothing depends on this departing node any more.
         spare_group_bytes: For a spare, the size of the bundle that it may have to load; else 0.
         interrupted_step: The highest of all nodes' `NodeState.interrupted_step`.
@@ -200,55 +215,55 @@ class CaptureSummary(Value, frozen=True):
 
     checkpoint_id: str
     step: int
-    is_final: bool
-    message_balance: int
     byte_count: int
     pause_seconds: float
     seconds_at_risk: float = 0.0
 
 
 class Failure(Value, frozen=True):
-    """Why an instance ended.
+    """Why an instance ended. The job stops after an "error", and tries again after a "crash"."""
 
-    A "mismatch" is a set-up that differs from its log, and a "divergence" a shadow whose state
-    differs from its primary's. A rank that a load has "interrupted" needs a new process. A
-    restore or a model's restart that proves "inexact" fails every resume too. A model with
-    restart files reports "no_step" if it needs a launch from before its last step.
-    """
-
-    kind: Literal["error", "crash", "mismatch", "divergence", "interrupted", "inexact", "no_step"]
+    kind: Literal["error", "crash"]
     message: str
-
-
-class DigestMismatch(Value, frozen=True):
-    """A shadow's digest differed from its primary's at the hold `checkpoint_id`.
-
-    The standby then loads the hold's bundle, which names the key. `message` is for when it cannot.
-    """
-
-    instance_id: str
-    checkpoint_id: str
-    message: str
-
-
-class ShadowReport(Value, frozen=True):
-    """The progress of a live takeover: "running" after the waves, and "ready" with little lag.
-
-    Attributes:
-        checkpoint_id: The last hold at which every shadow had its primary's digest. The shadows
-            still have that state only while that hold lasts.
-    """
-
-    shadow_id: str
-    state: ShadowState = "starting"
-    checkpoint_id: str | None = None
 
 
 class Pause(Value, frozen=True):
-    """The ranks wait at `step` for a commit after `committed_id`, to keep `max_loss_seconds`."""
+    """The ranks are stopped until a commit after `committed_id`, to keep `max_loss_seconds`."""
 
     committed_id: str | None
-    step: int
+
+
+class Position(Value, frozen=True):
+    """Where the frozen ranks of a group are.
+
+    Attributes:
+        lowest_word: The lowest of their step words.
+        boundary_words: The distinct words of those that have not exited, if all wait at the limit.
+        is_final: Every rank has exited.
+        obstacle: Why the group cannot be saved now.
+        byte_balance: The bytes written to other groups, minus those read from them. It falls while
+            the group drains its links.
+    """
+
+    lowest_word: int
+    boundary_words: tuple[int, ...] | None
+    is_final: bool
+    obstacle: str | None = None
+    byte_balance: int = 0
+
+
+class CutReport(Value, frozen=True):
+    """An instance's answers to the phases of a cut.
+
+    Attributes:
+        limit: A step word that no rank passes before the cut's limit is decided.
+        has_arrived: Every rank waits at a boundary, or has exited.
+    """
+
+    cut_id: str
+    limit: int | None = None
+    has_arrived: bool = False
+    position: Position | None = None
 
 
 class InstanceReport(Value, frozen=True):
@@ -257,10 +272,9 @@ class InstanceReport(Value, frozen=True):
     Attributes:
         generation: The generation that its ranks communicate in, if any.
         position: The checkpoint whose state a held instance has.
-        limit: (checkpoint id, step) such that no rank passes the step before the cut is decided.
-        end_step: The step at which all of its ranks reached the end of `job.run`.
+        has_returned: Its ranks have reached the end of `job.run`, and wait or have waited there.
+        has_exited: All of its processes have ended without an error.
         is_routed: The node's plan routes the group to it; otherwise it is a standby.
-        exit_balance: The messages that its exited ranks sent, minus those they received, if known.
     """
 
     instance_id: str
@@ -269,14 +283,12 @@ class InstanceReport(Value, frozen=True):
     phase: InstancePhase
     generation: Epoch | None = None
     position: str | None = None
-    limit: tuple[str, int] | None = None
+    cut: CutReport | None = None
     capture: CaptureSummary | None = None
-    end_step: int | None = None
-    step_count: int | None = None
+    has_returned: bool = False
+    has_exited: bool = False
     failure: Failure | None = None
     is_routed: bool = False
-    shadow: ShadowReport | None = None
-    exit_balance: int | None = None
     pause: Pause | None = None
 
 
@@ -294,33 +306,41 @@ class Progress(Value, frozen=True):
     """A sample of the ranks of one instance.
 
     Attributes:
-        step: The lowest step.
+        step: With `stage`, the lowest step word.
         busy_ranks: Ranks that are neither blocked in a call nor waiting at a step boundary.
         blocked_calls: Descriptions of a few blocked communication calls.
-        in_flight_balance: Messages sent minus messages arrived; meaningful if no rank is busy.
-        has_missed_cut: A rank has begun the step of the requested cut without a capture.
-        step_stride: The steps between two boundaries of a compiled model. `Measurements` has the
-            time between boundaries as the step time, since a cut waits for one.
-        traffic: Given only after all ranks have been blocked for a while.
-        is_computing: The processes of the busy ranks have recently used CPU time.
+        block_count: How often a call has been reported as blocked.
+        is_at_limit: A rank has reached the limit of a cut, or the step gate.
+        is_stopped: A cut, a hold or a pause has frozen the ranks.
+        is_awaited: The sandbox owes an answer, such as that to a load or a capture.
+        traffic: Given only after all ranks have been blocked or frozen for a while.
+        is_computing: The node's processes have recently used CPU time.
+        step_count: The job's number of steps, if the program has announced it.
     """
 
     instance_id: str
     step: int
+    stage: Stage = Stage.COLLECTIVES
     busy_ranks: tuple[int, ...] = ()
     blocked_calls: tuple[str, ...] = ()
-    in_flight_balance: int = 0
-    has_missed_cut: bool = False
-    step_stride: int = 1
+    block_count: int = 0
+    is_at_limit: bool = False
+    is_stopped: bool = False
+    is_awaited: bool = False
     traffic: tuple[Traffic, ...] = ()
     is_computing: bool = False
+    step_count: int | None = None
+
+    @property
+    def is_active(self) -> bool:
+        """Whether the instance works without waiting for another."""
+        return self.is_awaited or (bool(self.busy_ranks) and not self.is_stopped)
 
 
 class Measurements(Value, frozen=True):
     """The latest costs that one node measured; 0 where it has no measurement.
 
     Attributes:
-        log_share: The size of one step's receive logs over that of the group's bundle.
         checkpoint_seconds: The time that a checkpoint adds to the steps; None until it is known.
         flush_share: The share of a flush's duration that the steps lose; likewise.
         longest_step_seconds: Of the recent steps, whose mean is `step_seconds`.
@@ -329,11 +349,9 @@ class Measurements(Value, frozen=True):
     """
 
     step_seconds: float = 0.0
-    setup_seconds: float = 0.0
     capture_seconds: float = 0.0
     transfer_seconds: float = 0.0
     free_memory_bytes: int = 0
-    log_share: float = 0.0
     checkpoint_seconds: float | None = None
     flush_share: float | None = None
     longest_step_seconds: float = 0.0
@@ -374,7 +392,6 @@ class NodeState(Value, frozen=True):
             It names the run, so that a node that was paused meanwhile does not stop the next one.
         quarantined_ids: Those of the last directive, for the next coordinator.
         failure: That of the last directive, likewise, since the store may be unreachable.
-        digest_mismatch: One that no load has explained yet. It outlives its instance.
         refusals: Each lasts until the node holds its bundle, or the checkpoint is retired.
         is_saving_evidence: The files of a failed job's instance are being uploaded.
     """
@@ -395,7 +412,6 @@ class NodeState(Value, frozen=True):
     stopped_run_index: int | None = None
     quarantined_ids: tuple[str, ...] = ()
     failure: tuple[int, JobFailure] | None = None
-    digest_mismatch: DigestMismatch | None = None
     refusals: tuple[Refusal, ...] = ()
     fault: NodeFault | None = None
     is_saving_evidence: bool = False
@@ -456,6 +472,7 @@ class Hold(Value, frozen=True):
         is_released: The ranks have left the cut or ended, so only its commit remains to be done.
     """
 
+    checkpoint_id: str
     cut: Cut
     summaries: dict[int, CaptureSummary]
     digests: dict[int, str]
@@ -468,7 +485,6 @@ class TakeoverState(Value, frozen=True):
 
     target: Route
     phase: TakeoverPhase
-    shadow_id: str | None
 
 
 class EvacuationOrder(Value, frozen=True):

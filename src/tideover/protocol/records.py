@@ -6,12 +6,13 @@ that record is durable before any piece that it retires is released.
 Every record holds the whole log state after it, so a reader needs only record 0 and the tail.
 """
 
+from collections.abc import Iterable
 from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
 
-from tideover.protocol.identifiers import NO_BALLOT, Ballot, parse_epoch
+from tideover.protocol.identifiers import NO_BALLOT, Ballot, Epoch, parse_epoch
 
 # The identity of a job has this key if and only if the job runs in sandboxes.
 SANDBOX_KEY = "directories of the sandbox"
@@ -25,6 +26,7 @@ UPGRADE_COUNTER = 1 << 48
 
 ReductionOrder = Literal["mpich", "pairwise"]
 UpgradeKind = Literal["python", "images", "restart_files"]
+CommitStage = Literal["collectives", "steps", "return", "epilogue"]
 Level = Literal["memory", "store"]
 RecordKind = Literal[
     "job",
@@ -105,7 +107,16 @@ class Leader(msgspec.Struct, frozen=True):
 
 
 class Commit(msgspec.Struct, frozen=True, kw_only=True):
-    """A saved checkpoint. Its tuples are indexed by group; holders are hints."""
+    """A saved checkpoint. Its tuples are indexed by group; holders are hints.
+
+    Attributes:
+        step: The last step that all ranks have completed.
+        is_final: Every rank has exited. In formats 1 and 2: `job.run` is about to return.
+        cut_number: One more than that of the commit that it continues; 0 in formats 1 and 2.
+        is_boundary: Every rank waits at the end of `step`.
+        stage: "collectives" unless `job.run` counts the steps. It waits to "return", or has.
+        observed_seconds: That of its first record.
+    """
 
     checkpoint_id: str
     step: int
@@ -115,6 +126,15 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True):
     holders: tuple[tuple[str, ...], ...]
     largest_group_bytes: int
     group_bytes: tuple[int, ...] = ()
+    cut_number: int = 0
+    is_boundary: bool = True
+    stage: CommitStage = "steps"
+    observed_seconds: float = 0.0
+
+    @property
+    def order(self) -> tuple[int, int, Epoch]:
+        """Of two unrevoked commits, the one with the higher value is the newer."""
+        return self.cut_number, self.step, parse_epoch(self.checkpoint_id)
 
 
 class KeepPolicy(msgspec.Struct, frozen=True):
@@ -153,9 +173,9 @@ class JobFailure(msgspec.Struct, frozen=True):
 
 
 class FaultCounts(msgspec.Struct, frozen=True):
-    """The evictions for local faults, store access and stalled links since `committed_step`."""
+    """The evictions for local faults, store access and stalled links since `cut_number`."""
 
-    committed_step: int | None = None
+    cut_number: int | None = None
     attempt_count: int = 0
     store_eviction_count: int = 0
     stall_eviction_count: int = 0
@@ -167,11 +187,12 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     Attributes:
         checkpoint_id: The subject of a commit, revoke or output record.
         job: Present in record 0 only.
-        commits: Unrevoked and unretired commits, highest step first.
+        commits: Unrevoked and unretired commits, newest first. The newest one that is at a
+            boundary and in the store is never retired.
         earlier: What `keep` retains beyond `commits`, last retired first. The job itself never
             restores them.
         keep: The last policy that a run of the job has set.
-        revoked: Revoked commits, whose pieces are kept until a higher step commits.
+        revoked: Revoked commits, whose pieces are kept until a commit goes beyond them.
         flush: A retired memory commit that is still being uploaded. The next coordinator
             finishes its flush, and a revocation may fall back to it.
         output: The output directories as they were when every rank had exited.
@@ -222,13 +243,18 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     @property
     def newest_commit(self) -> Commit | None:
-        """The commit with the highest unrevoked step."""
+        """The newest unrevoked commit."""
         return self.commits[0] if self.commits else None
 
     @property
     def newest_store_commit(self) -> Commit | None:
-        """The store-level commit with the highest unrevoked step."""
+        """The newest unrevoked commit in the store."""
         return next((commit for commit in self.commits if commit.level == "store"), None)
+
+    @property
+    def newest_boundary_commit(self) -> Commit | None:
+        """The newest unrevoked commit in the store that is at a step boundary."""
+        return _find_stored_boundary(self.commits)
 
     def with_leader(self, leader: Leader) -> "Record":
         """Return the next record, which names `leader`."""
@@ -242,20 +268,20 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     def with_commit(self, commit: Commit, keep: KeepPolicy | None = None) -> "Record":
         """Return the next record, which adds `commit` and retires what it supersedes."""
         others = [other for other in self.commits if other.checkpoint_id != commit.checkpoint_id]
-        newest, *older = sorted(
-            [commit, *others],
-            key=lambda candidate: (candidate.step, parse_epoch(candidate.checkpoint_id)),
-            reverse=True,
-        )
-        kept = [newest] + [candidate for candidate in older if candidate.level == "store"]
+        newest, *older = sorted([commit, *others], key=lambda item: item.order, reverse=True)
+        candidates = [newest] + [item for item in older if item.level == "store"]
         count, keep = STORE_COMMIT_COUNT + (newest.level == "memory"), keep or self.keep
-        retired = [item for item in kept[count:] if item is not commit]
+        boundary, position = _find_stored_boundary(candidates), (commit.step, commit.cut_number)
+        kept = candidates[:count] + [item for item in candidates[count:] if item is boundary]
+        retired = [item for item in candidates if item not in kept and item is not commit]
         return replace(
             self._create_next("commit", commit.checkpoint_id),
-            commits=tuple(kept[:count]),
+            commits=tuple(kept),
             earlier=self._select_earlier(retired, keep or KeepPolicy()),
             keep=keep,
-            revoked=tuple(revoked for revoked in self.revoked if revoked.step >= commit.step),
+            revoked=tuple(
+                item for item in self.revoked if (item.step, item.cut_number) >= position
+            ),
         )
 
     def with_flush(self, commit: Commit | None) -> "Record":
@@ -279,7 +305,7 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         `flush`, a retired commit that is still complete, replaces it unless the store has a newer.
         """
         newest, *older = self.commits
-        if flush is not None and all(item.step < flush.step for item in older):
+        if flush is not None and all(item.order[:2] < flush.order[:2] for item in older):
             older.insert(0, flush)
         return replace(
             self._create_next("revoke", newest.checkpoint_id),
@@ -321,3 +347,7 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     def _create_next(self, kind: RecordKind, checkpoint_id: str | None = None) -> "Record":
         return replace(self, index=self.index + 1, kind=kind, checkpoint_id=checkpoint_id, job=None)
+
+
+def _find_stored_boundary(commits: Iterable[Commit]) -> Commit | None:
+    return next((item for item in commits if item.is_boundary and item.level == "store"), None)

@@ -6,16 +6,6 @@ See journal/bug-fleet-2-time-at-risk.md.
 
 # The rest of `max_loss_seconds` is for the rollback. Checkpoints aim at 80%.
 PAUSE_SHARE = 0.9
-# The steps that ranks may still take: up to a pause's limit, to the next cut, and after that.
-PAUSE_LEAD_STEP_COUNT = 4
-# Long steps must leave some time to run.
-MIN_PAUSE_SHARE = 0.5
-
-
-def compute_max_risk(max_loss_seconds: float, step_seconds: float) -> float:
-    """Return the seconds at risk from which the ranks wait for a commit."""
-    seconds = PAUSE_SHARE * max_loss_seconds - PAUSE_LEAD_STEP_COUNT * step_seconds
-    return max(seconds, MIN_PAUSE_SHARE * max_loss_seconds)
 
 
 class RiskClock:

@@ -47,6 +47,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     """A snapshot of the job. A committed step of N means that steps 0 to N - 1 are saved.
 
     Attributes:
+        has_declared_steps: The steps are those of `job.run`, not collective calls.
         committed_step: 0 before the first commit; likewise `store_step`.
         seconds_at_risk: The computing time that a sudden loss would cost now.
         checkpoint_cost_seconds: The time that a recent checkpoint added to the steps.
@@ -64,6 +65,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     state: JobState
     step: int = 0
     step_count: int | None = None
+    has_declared_steps: bool = False
     committed_step: int = 0
     store_step: int = 0
     step_seconds: float = 0.0

@@ -1,7 +1,6 @@
 """Messages between an agent and its supervisor. A docstring names the descriptors that it carries.
 
-Each request has exactly one reply, and replies keep the order of the requests. A request that waits
-is answered at once when another request or `Proceed` arrives.
+Each request has exactly one reply, and replies keep the order of the requests.
 """
 
 from typing import Literal
@@ -10,6 +9,7 @@ import msgspec
 
 from tideover.filesystem.references import FileReference
 from tideover.filesystem.settings import FileServerSettings
+from tideover.protocol.messages import Position
 from tideover.protocol.records import ReductionOrder
 
 
@@ -63,17 +63,19 @@ class Start(Message, frozen=True):
 
 
 class Proceed(Message, frozen=True):
-    """Launch, thaw or wake the ranks, as far as the step limit allows."""
+    """End any freeze. Let the ranks run up to the step limit, or stop them if `is_paused`."""
 
-
-class AwaitBoundary(Message, frozen=True):
-    """Answered by a `Position` when every rank is at the limit or has exited, or at the timeout."""
-
-    timeout_seconds: float
+    is_paused: bool = False
 
 
 class Freeze(Message, frozen=True):
-    """Stop the ranks and flush their mappings. Answered by `Frozen`."""
+    """Stop the ranks, flush their mappings and drain their links. `Frozen` events follow."""
+
+    cut_id: str
+
+
+class MeasurePieces(Message, frozen=True):
+    """All groups are frozen and drained. Answered by `PiecesMeasured`."""
 
 
 class WritePieces(Message, frozen=True):
@@ -112,30 +114,27 @@ class Restored(Message, frozen=True):
 
     step: int
     corruption: str | None = None
+    is_at_boundary: bool = False
 
 
-class Position(Message, frozen=True):
-    """Where the ranks of a group are.
+class AtBoundary(Message, frozen=True):
+    """Each rank has exited, or waits at the limit with one of the step `words`."""
 
-    Attributes:
-        is_final: Every rank has exited.
-        obstacle: Why the group cannot be saved now.
-        byte_balance: A cut needs the sum over all groups to be 0.
-    """
-
-    lowest_step: int
-    highest_step: int
-    is_final: bool
-    obstacle: str | None
-    byte_balance: int
+    words: tuple[int, ...]
 
 
 class Frozen(Message, frozen=True):
-    """`byte_bounds` has a sufficient buffer size for each rank, unless there is an obstacle."""
+    """Repeated whenever the position changes."""
 
+    cut_id: str
     position: Position
-    byte_bounds: tuple[int, ...] = ()
-    file_references: tuple[FileReference, ...] = ()
+
+
+class PiecesMeasured(Message, frozen=True):
+    """`byte_bounds` has a sufficient buffer size for each rank."""
+
+    byte_bounds: tuple[int, ...]
+    file_references: tuple[FileReference, ...]
 
 
 class PiecesWritten(Message, frozen=True):
@@ -202,15 +201,15 @@ class Failed(Message, frozen=True):
 ToSupervisor = (
     Start
     | Proceed
-    | AwaitBoundary
     | Freeze
+    | MeasurePieces
     | WritePieces
     | SupplyStdin
     | EndRanks
     | AddConnection
     | DropConnections
 )
-Reply = Restored | Position | Frozen | PiecesWritten
+Reply = Restored | PiecesMeasured | PiecesWritten
 Event = (
     ConnectionRequest
     | LinkLost
@@ -218,6 +217,8 @@ Event = (
     | LinesRead
     | ErrorTextRead
     | CoresBound
+    | AtBoundary
+    | Frozen
     | RankExited
     | Failed
 )

@@ -21,7 +21,8 @@ class GroupState(msgspec.Struct, frozen=True):
 
     Attributes:
         first_runtime_descriptor: That of the launch. The ranks' client has it in its memory.
-        steps: For each rank.
+        steps: The step word of each rank.
+        is_at_boundary: Each rank has exited, or waits at a step boundary.
     """
 
     is_launched: bool
@@ -29,6 +30,8 @@ class GroupState(msgspec.Struct, frozen=True):
     steps: tuple[int, ...]
     line_positions: tuple[LinePosition, ...]
     stdin_offset: int = 0  # Of a piped standard input.
+    step_count: int = 0
+    is_at_boundary: bool = True
 
 
 class GroupWriter:

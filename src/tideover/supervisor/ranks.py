@@ -5,9 +5,12 @@ import os
 from collections.abc import Callable
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from tideover.errors import RetryError
-from tideover.filesystem.references import FileReference, finish_restore
+from tideover.filesystem.references import finish_restore
 from tideover.image import ImageContext, inspect_trees, restore_trees
+from tideover.image.capture import Capture
 from tideover.mpi.service import MpiService
 from tideover.sandbox.sandbox import Sandbox
 from tideover.sandbox.settings import RUNTIME_DIRECTORY
@@ -17,6 +20,7 @@ from tideover.supervisor.pieces import GroupReader, GroupState, GroupWriter
 from tideover.supervisor.stdin import StdinPipe
 from tideover.supervisor.streams import RankStreams
 from tideover.supervisor.words import StepWords
+from tideover.tracing.stopped import StoppedProcess
 
 FREEZE_TIMEOUT_SECONDS = 5.0
 OUTPUT_DIRECTORY_VARIABLE = "TIDEOVER_OUTPUT_DIRECTORY"
@@ -102,7 +106,7 @@ class RankTrees:
 
     def restore(self, reader: GroupReader) -> None:
         """Recreate the trees of a checkpoint. They stay frozen."""
-        self._words.set_steps(reader.state.steps)
+        self._words.set_steps(reader.state.steps, reader.state.step_count)
         if not self.is_launched:
             finish_restore()
             return
@@ -112,13 +116,21 @@ class RankTrees:
         self.is_frozen = True
         self.binding.suspend()
 
-    def freeze(self) -> tuple[GroupWriter, list[FileReference]]:
-        """Stop the parked ranks, and flush their mappings. After `RetryError`, call `thaw`."""
-        if not self.is_launched:
-            return GroupWriter(self._get_state(), None, b""), []
-        processes = self._sandbox.tracer.freeze(FREEZE_TIMEOUT_SECONDS)
+    def stop(self) -> dict[int, StoppedProcess]:
+        """Stop every thread where it is, or raise `RetryError`."""
         self.is_frozen = True
         self.binding.suspend()
+        try:
+            return self._sandbox.tracer.freeze(FREEZE_TIMEOUT_SECONDS)
+        except RetryError:
+            self.thaw()
+            raise
+
+    def freeze(self) -> Capture | None:
+        """Stop the parked ranks, and flush their mappings. After `RetryError`, call `thaw`."""
+        if not self.is_launched:
+            return None
+        processes = self.stop()
         if not {*self.root_pids} <= {None, *processes}:
             raise RetryError("a rank is exiting")
         if not self._mpi.is_parked():
@@ -127,7 +139,12 @@ class RankTrees:
             raise RetryError(reason)
         capture = inspect_trees(self._context, processes)
         capture.flush_mappings()
-        return GroupWriter(self._get_state(), capture, self._mpi.save()), capture.file_references
+        return capture
+
+    def create_writer(self, capture: Capture | None, *, is_at_boundary: bool) -> GroupWriter:
+        """Add the messages of the drained links to the result of `freeze`."""
+        state = replace(self._get_state(), is_at_boundary=is_at_boundary)
+        return GroupWriter(state, capture, self._mpi.save() if capture else b"")
 
     def thaw(self) -> None:
         """Let the ranks go on, if they are frozen."""
@@ -144,5 +161,6 @@ class RankTrees:
             self._context.first_runtime_descriptor,
             self._words.get_steps(),
             tuple(streams.lines.get_position() for streams in self.streams),
+            step_count=self._words.get_step_count(),
             stdin_offset=self.stdin.get_offset(),
         )

@@ -14,6 +14,7 @@ from tideover.supervisor import messages
 
 # Text that overwrites itself with carriage returns may never end its line.
 MAX_PROGRESS_BYTES = 1 << 16
+MAX_QUOTED_BYTES = 400
 
 
 class LinePosition(msgspec.Struct, frozen=True):
@@ -77,6 +78,7 @@ class RankStreams:
     ) -> None:
         self.stdout, self.stderr = Pipe(), Pipe()
         self.lines = LineSplitter(position)
+        self._error_tail = b""
         self._rank = rank
         self._send = send
 
@@ -84,7 +86,13 @@ class RankStreams:
         """Empty both pipes."""
         self._send_lines(self.stdout.read_available())
         if text := self.stderr.read_available():
+            self._error_tail = (self._error_tail + text)[-MAX_QUOTED_BYTES:]
             self._send(messages.ErrorTextRead(self._rank, text))
+
+    def get_last_error_line(self) -> str:
+        """Return the end of the last line of standard error that is not blank."""
+        self.forward_text()
+        return self._error_tail.rstrip().rpartition(b"\n")[2].strip().decode(errors="replace")
 
     def end_line(self) -> None:
         """End the last line of a rank that has exited without an error."""

@@ -12,21 +12,19 @@ from typing import Literal, NoReturn
 
 import msgspec
 
-from tideover.errors import ProgramError, RetryError
+from tideover.errors import ProgramError
 from tideover.mpi.service import MpiService
 from tideover.mpi.settings import MpiSettings
-from tideover.protocol.steps import get_step
+from tideover.protocol.steps import Stage, get_stage, get_step
 from tideover.sandbox.sandbox import Sandbox
 from tideover.supervisor import messages
-from tideover.supervisor.pieces import GroupReader, GroupState, GroupWriter
+from tideover.supervisor.cut import GroupCut
+from tideover.supervisor.pieces import GroupReader, GroupState
 from tideover.supervisor.ranks import RankTrees
 from tideover.supervisor.words import StepWords
 from tideover.support.channel import receive_message, send_message
 from tideover.support.exits import describe_exit
 from tideover.tracing.tracer import Exited, Killed
-
-# An MPI call may run a long reduction operation of the program, or a process may be stopped.
-PARK_TIMEOUT_SECONDS = 5.0
 
 decoder: msgspec.msgpack.Decoder[messages.ToSupervisor] = msgspec.msgpack.Decoder(
     messages.ToSupervisor
@@ -57,12 +55,8 @@ class Supervisor:
         self._words = StepWords(settings, mpi_settings.words_descriptor)
         self._mpi = MpiService(mpi_settings, self)
         self._trees = RankTrees(settings, state, sandbox, self._mpi, self._words, self._send)
-        self._request: messages.AwaitBoundary | messages.Freeze | None = None
-        self._deadline = 0.0
-        self._writer: GroupWriter | None = None
-        self._waiting_ranks: set[int] = set()
+        self._cut = GroupCut(settings, self._trees, self._mpi, self._words, self._send)
         self._reported_ranks: set[int] = set()
-        self._is_parking = self._is_parked = False
         self._change_count = 0
 
     @contextlib.contextmanager
@@ -82,13 +76,15 @@ class Supervisor:
         self._send(messages.LinkLost(peer_rank, self._change_count))
 
     def report_blocked(self, rank: int, description: str | None) -> None:
+        if description and description.startswith("MPI_Finalize"):  # As after an exception.
+            description += self._quote_last_error(rank)
         self._send(messages.Blocked(rank, description))
 
     def report_boundary(self, rank: int, step: int) -> None:
-        self._waiting_ranks.add(rank)
+        self._cut.note_boundary(rank, step)
 
     def report_parked(self) -> None:
-        self._is_parked = self._is_parking
+        self._cut.note_parked()
 
     def report_failure(self, rank: int, message: str) -> None:
         raise self._create_failure("error", rank, message)
@@ -96,9 +92,9 @@ class Supervisor:
     def restore(self, reader: GroupReader) -> None:
         """Recreate the ranks of a checkpoint, which hold until `Proceed`."""
         self._trees.restore(reader)
-        self._is_parking = self._is_parked = self._trees.is_launched
+        self._cut.note_restore()
         self._report_exits()
-        self._send(messages.Restored(reader.step))
+        self._send(messages.Restored(reader.step, is_at_boundary=reader.state.is_at_boundary))
 
     def serve(self) -> NoReturn:
         """Serve until the agent has gone."""
@@ -115,15 +111,13 @@ class Supervisor:
         for descriptor in handlers:
             selector.register(descriptor, selectors.EVENT_READ)
         while True:
-            due_time = min(
-                self._trees.binding.due_time, self._deadline if self._request else math.inf
-            )
+            due_time = min(self._trees.binding.due_time, self._cut.due_time)
             timeout_seconds = None if due_time == math.inf else due_time - time.monotonic()
             for key, _ in selector.select(timeout_seconds):
                 handlers[key.fd]()
             self._trees.binding.update()
             self._report_exits()
-            self._answer_request(is_due=time.monotonic() >= self._deadline)
+            self._cut.update(is_final=len(self._reported_ranks) == len(self._trees.root_pids))
 
     def _handle_message(self) -> None:
         message, descriptors = self._receive()
@@ -135,83 +129,20 @@ class Supervisor:
                 if self._trees.is_launched:
                     self._mpi.drop_connections(message.groups)
             case messages.Proceed():
-                self._withdraw_request()
-                self._proceed()
-            case messages.AwaitBoundary():
-                self._start_request(message, message.timeout_seconds)
+                self._cut.proceed(is_paused=message.is_paused)
+                self._handle_processes()  # A freeze may have seen an exit.
             case messages.Freeze():
-                self._start_request(message, PARK_TIMEOUT_SECONDS)
-                self._is_parking = True
-                self._mpi.park()
-            case messages.WritePieces() if self._writer:
-                arguments = (self._settings, message.checkpoint_id, message.step, descriptors)
-                byte_counts, self._writer = self._writer.write_pieces(*arguments), None
-                for descriptor in descriptors:
-                    os.close(descriptor)
-                self._send(messages.PiecesWritten(byte_counts))
+                self._cut.start_freeze(message.cut_id)
+            case messages.MeasurePieces():
+                self._send(self._cut.measure_pieces())
+            case messages.WritePieces():
+                self._send(self._cut.write_pieces(message, descriptors))
             case messages.SupplyStdin():
                 self._trees.stdin.supply(descriptors[0], is_truncated=message.is_truncated)
             case messages.EndRanks():
                 self._end_ranks(None)
             case _:
                 raise RuntimeError(f"the supervisor did not expect {message}")
-
-    def _proceed(self) -> None:
-        self._writer = None
-        self._waiting_ranks.clear()
-        if self._is_parking:
-            self._is_parking = self._is_parked = False
-            self._mpi.unpark()
-        self._trees.thaw()
-        self._mpi.wake_ranks()
-        self._handle_processes()  # A freeze may have seen an exit.
-        if not self._trees.is_launched and self._words.limit > 0:
-            self._trees.launch()
-
-    def _start_request(
-        self, request: messages.AwaitBoundary | messages.Freeze, timeout_seconds: float
-    ) -> None:
-        self._withdraw_request()
-        self._request, self._deadline = request, time.monotonic() + timeout_seconds
-
-    def _withdraw_request(self) -> None:
-        self._is_parked &= self._request is None
-        self._answer_request(is_due=True)
-
-    def _answer_request(self, *, is_due: bool) -> None:
-        match self._request:
-            case messages.AwaitBoundary() if is_due or self._is_at_boundary():
-                self._send(self._get_position(self._mpi.get_status().reason))
-            case messages.Freeze() if self._is_parked:
-                self._send(self._freeze())
-            case messages.Freeze() if is_due:
-                self._send(messages.Frozen(self._get_position("a rank did not leave its MPI call")))
-            case _:
-                return
-        self._request = None
-
-    def _is_at_boundary(self) -> bool:
-        limit, first_rank = self._words.limit, self._settings.first_rank
-        ranks = enumerate(zip(self._trees.root_pids, self._words.get_steps(), strict=True))
-        return all(
-            pid is None or (step >= limit and first_rank + index in self._waiting_ranks)
-            for index, (pid, step) in ranks
-        )
-
-    def _freeze(self) -> messages.Frozen:
-        try:
-            self._writer, references = self._trees.freeze()
-        except RetryError as error:
-            return messages.Frozen(self._get_position(str(error)))
-        position = self._get_position(None, self._mpi.get_status().byte_balance)
-        return messages.Frozen(position, self._writer.byte_bounds, tuple(references))
-
-    def _get_position(self, obstacle: str | None, message_count: int = 0) -> messages.Position:
-        steps = self._words.get_steps()
-        is_final = len(self._reported_ranks) == len(steps)
-        return messages.Position(
-            get_step(min(steps)), max(steps), is_final, obstacle, message_count
-        )
 
     def _handle_processes(self) -> None:
         root_pids, first_rank = self._trees.root_pids, self._settings.first_rank
@@ -230,7 +161,9 @@ class Supervisor:
         self._mpi.handle_events()  # An abort has the better message.
         if exit_code:
             kind: Literal["error", "crash"] = "crash" if exit_code < 0 else "error"
-            raise self._create_failure(kind, rank, f"the program {describe_exit(exit_code)}")
+            raise self._create_failure(
+                kind, rank, f"the program {describe_exit(exit_code)}{self._quote_last_error(rank)}"
+            )
         if rank in self._mpi.get_status().unfinalized_ranks:
             raise self._create_failure("error", rank, "the program exited without MPI_Finalize")
 
@@ -254,8 +187,15 @@ class Supervisor:
     def _create_failure(
         self, kind: Literal["error", "crash"], rank: int, text: str
     ) -> RankFailedError:
-        step = self._words.get_steps()[rank - self._settings.first_rank]
-        return RankFailedError(kind, f"rank {rank} failed in step {step}: {text}")
+        word = self._words.get_steps()[rank - self._settings.first_rank]
+        location = (
+            "after job.run" if get_stage(word) == Stage.RETURNED else f"in step {get_step(word)}"
+        )
+        return RankFailedError(kind, f"rank {rank} failed {location}: {text}")
+
+    def _quote_last_error(self, rank: int) -> str:
+        line = self._trees.streams[rank - self._settings.first_rank].get_last_error_line()
+        return f" (its last line on standard error: {line})" if line else ""
 
     def _end_ranks(self, failure: messages.Failed | None) -> NoReturn:
         """Kill the ranks, but keep the sandbox, whose file server has the failure's evidence."""

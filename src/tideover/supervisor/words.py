@@ -3,6 +3,7 @@
 import mmap
 from collections.abc import Sequence
 
+from tideover.protocol.steps import STEP_COUNT_INDEX
 from tideover.supervisor.messages import GroupSettings
 
 _WORD_BYTES = 8
@@ -22,10 +23,15 @@ class StepWords:
         return self._words[self._limit_index]
 
     def get_steps(self) -> tuple[int, ...]:
-        """Return the number of steps that each rank has completed."""
+        """Return the step word of each rank."""
         return tuple(self._words[index] for index in self._step_indices)
 
-    def set_steps(self, steps: Sequence[int]) -> None:
-        """Invert `get_steps`, before any rank runs."""
+    def get_step_count(self) -> int:
+        """Return the number of steps that the first rank has announced, or 0."""
+        return self._words[self._step_indices[0] + STEP_COUNT_INDEX]
+
+    def set_steps(self, steps: Sequence[int], step_count: int) -> None:
+        """Invert `get_steps` and `get_step_count`, before any rank runs."""
+        self._words[self._step_indices[0] + STEP_COUNT_INDEX] = step_count
         for index, step in zip(self._step_indices, steps, strict=True):
             self._words[index] = step

@@ -25,8 +25,6 @@ class Bundle:
     Attributes:
         entries: Resolves to the sizes and digests. Peers may copy the bytes before it does.
         part_digests: Those that are known so far.
-        is_wave: One rank's piece for its shadow. The protocol does not know of it.
-        stream_count: The streams that have started to send it.
         share_count: The streams of each transfer, which must all agree on it; 0 before the first.
     """
 
@@ -35,12 +33,9 @@ class Bundle:
         key: BundleKey,
         buffers: list[Buffer],
         byte_counts: list[int],
-        *,
-        is_wave: bool = False,
     ) -> None:
         self.key = key
-        self.is_wave = is_wave
-        self.stream_count = self.share_count = 0
+        self.share_count = 0
         self.buffers = buffers
         self.byte_counts = byte_counts
         self.entries: asyncio.Future[list[PieceEntry]] = asyncio.get_running_loop().create_future()
@@ -117,7 +112,7 @@ class BundleCache:
         """Hash a bundle that `add_unhashed` added, and announce it."""
         entries = await bundle.compute_entries(bundle.part_digests, self.cores)
         bundle.entries.set_result(entries)
-        if self.bundles.get(bundle.key) is bundle and not bundle.is_wave:
+        if self.bundles.get(bundle.key) is bundle:
             self._submit(events.BundleReady(bundle.key, compute_bundle_digest(bundle.key, entries)))
         self.unpin(bundle)
 
@@ -149,7 +144,7 @@ class BundleCache:
     def pin_newest(self, group: int) -> Bundle | None:
         """Pin the group's newest hashed bundle, if there is one."""
         for key, bundle in reversed(self.bundles.items()):
-            if key[1] == group and bundle.entries.done() and not bundle.is_wave:
+            if key[1] == group and bundle.entries.done():
                 return self.pin(key)
         return None
 

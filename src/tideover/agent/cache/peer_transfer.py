@@ -22,7 +22,6 @@ import msgspec
 from tideover.agent.cache.buffers import Buffer, CacheTruncatedError, get_capacity
 from tideover.agent.cache.bundles import Bundle, Part, create_entries, split_parts
 from tideover.agent.cache.capacity import belongs_on_disk, check_replica_room
-from tideover.agent.cache.cores import MIN_SHARE_COUNT
 from tideover.agent.connections.framing import (
     encode_frame,
     receive_frame,
@@ -39,8 +38,6 @@ from tideover.protocol.messages import Source
 from tideover.store.checkpoints import PieceEntry
 from tideover.store.digests import PART_BYTES, PART_DIGEST_BYTES, compute_part_digest, get_part
 
-# One stream does not fill a link. A wave of small pieces has many ranks, and so enough streams.
-MIN_WAVE_SHARE_BYTES = 32 << 20
 # On a capped link, a stream must not be silent for as long as a whole part takes.
 PACED_BYTES = 512 << 10
 # The receiver may have to allocate its buffers before it reads.
@@ -72,12 +69,7 @@ async def send_pieces(
     bundle = context.cache.pin(request.key)
     bundle.share_count = bundle.share_count or context.cache.cores.choose_share_count()
     stream_count = bundle.share_count
-    if bundle.is_wave:
-        stream_count = min(MIN_SHARE_COUNT, bundle.byte_counts[0] // MIN_WAVE_SHARE_BYTES)
     shares = split_parts(bundle.byte_counts, stream_count)
-    bundle.stream_count += 1
-    if bundle.is_wave and bundle.stream_count == len(shares):
-        context.cache.release(request.key)
     parts = [part for share in shares[request.share_index :][:1] for part in share]
     call_bytes = PACED_BYTES if context.outbound.bytes_per_second else PART_BYTES
 
@@ -108,31 +100,25 @@ async def send_pieces(
     with connection, context.cache.unpinning(bundle):
         _make_blocking(connection, SENDER_TIMEOUTS * context.network.timeout_seconds)
         lower_priority(connection)
-        if bundle.is_wave:  # Each rank's wave starts at share 0, and one core would get them all.
-            await run_in_thread(send_bytes)
-        else:
-            await context.cache.cores.run_share(request.share_index, send_bytes)
+        await context.cache.cores.run_share(request.share_index, send_bytes)
         if not await run_in_thread(exchange_digests, await bundle.entries):
             await context.cache.verify(bundle)
 
 
 class PeerFetch:
-    """Fetches one bundle from one node. With `has_base`, unchanged parts are not transferred.
+    """Fetches one bundle from one node. Unchanged parts are not transferred.
 
     Attributes:
         buffers: The buffers acquired so far, by piece index. The caller owns them.
         part_digests: Those of the parts in the buffers.
     """
 
-    def __init__(
-        self, context: NodeContext, key: BundleKey, source: Source, *, has_base: bool = False
-    ) -> None:
+    def __init__(self, context: NodeContext, key: BundleKey, source: Source) -> None:
         self.buffers: dict[int, Buffer] = {}
         self.part_digests: dict[Part, bytes] = {}
         self._context = context
         self._key = key
         self._source = source
-        self._has_base = has_base
         self._connections: list[socket.socket] = []
         self._is_cancelled = False
 
@@ -146,7 +132,7 @@ class PeerFetch:
     async def run(self, verify_entries: Callable[[list[PieceEntry]], None]) -> list[PieceEntry]:
         """Return the entries of the verified pieces."""
         cache = self._context.cache
-        if self._has_base and (base := cache.pin_newest(self._key[1])):
+        if base := cache.pin_newest(self._key[1]):
             with cache.unpinning(base):
                 try:
                     return await self._fetch(base, verify_entries)
@@ -179,8 +165,6 @@ class PeerFetch:
             async def receive_share(share_index: int) -> list[PieceEntry]:
                 connection = (await self._open_stream(share_index))[0] if share_index else first
                 arguments = (connection, shares[share_index], base, get_target)
-                if not self._has_base:  # A wave's pieces would all start on one core.
-                    return await run_in_thread(self._receive, *arguments)
                 cores = self._context.cache.cores
                 return await cores.run_share(share_index, self._receive, *arguments)
 

@@ -30,7 +30,7 @@ async def shrink_cache(context: NodeContext) -> None:
         bundle = cache.bundles.get(key)
         if pool.memory_bytes <= pool.memory_budget_bytes or not pool.has_disk:
             return
-        if bundle is not None and bundle.entries.done() and not bundle.is_wave:
+        if bundle is not None and bundle.entries.done():
             with cache.unpinning(cache.pin(key)):
                 await _move_to_disk(context, bundle)
             await run_in_thread(pool.free_excess_buffers)

@@ -48,16 +48,12 @@ class Transfers:
         times = [item.meter.project_seconds(time.monotonic()) for item in self._uploads.values()]
         return max(times) if times and all(times) else 0.0
 
-    def start_fetch(self, instruction: instructions.StartFetch, *, is_bootstrap: bool) -> None:
+    def start_fetch(self, instruction: instructions.StartFetch) -> None:
         """Fetch in the background."""
         context, key, source = self._context, instruction.key, instruction.source
-        fetch = (
-            PeerFetch(context, key, source, has_base=not is_bootstrap)
-            if source
-            else StoreFetch(context, key)
-        )
+        fetch = PeerFetch(context, key, source) if source else StoreFetch(context, key)
         self._fetches[key] = fetch
-        context.tasks.start(self._run_fetch(fetch, instruction, is_bootstrap))
+        context.tasks.start(self._run_fetch(fetch, instruction))
 
     def cancel_fetch(self, key: BundleKey) -> None:
         """Stop a fetch, with no further event."""
@@ -75,9 +71,7 @@ class Transfers:
         if upload := self._uploads.pop(key, None):
             upload.cancel()
 
-    async def _run_fetch(
-        self, fetch: Fetch, instruction: instructions.StartFetch, is_bootstrap: bool
-    ) -> None:
+    async def _run_fetch(self, fetch: Fetch, instruction: instructions.StartFetch) -> None:
         context, key, start_time = self._context, instruction.key, time.monotonic()
         start_bytes = context.received_bytes
 
@@ -110,7 +104,7 @@ class Transfers:
             byte_counts = [entry.byte_count for entry in entries]
             buffers = [fetch.buffers[index] for index in range(len(entries))]
             bundle = Bundle(key, buffers, byte_counts)
-            if isinstance(fetch, PeerFetch) and not is_bootstrap:
+            if isinstance(fetch, PeerFetch):
                 bundle.part_digests = fetch.part_digests
                 # Concurrent fetches share the link, and reused parts do not cross it.
                 link_share = (context.received_bytes - start_bytes) / sum(byte_counts)

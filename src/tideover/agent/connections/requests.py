@@ -74,15 +74,6 @@ class FileRequest(Request, frozen=True):
     target_instance_id: str
 
 
-class FenceRequest(Request, frozen=True):
-    """A group enters a fence, or withdraws. Answered by a `FenceResult`."""
-
-    world_id: str
-    key: str
-    group: int
-    entries: dict[str, str] | None
-
-
 class PiecesRequest(Request, frozen=True):
     """Asks for one of the shares into which `split_parts` divides a bundle.
 
@@ -104,6 +95,5 @@ AnyRequest = (
     | LogBatchRequest
     | RankRequest
     | FileRequest
-    | FenceRequest
     | PiecesRequest
 )

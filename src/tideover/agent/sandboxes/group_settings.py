@@ -4,7 +4,7 @@ import os
 from pathlib import Path
 
 from tideover.agent.context import NodeContext
-from tideover.agent.sandboxes.shared_words import LIMIT_OFFSET, get_step_offset
+from tideover.agent.sandboxes.step_limit import LIMIT_OFFSET, get_step_offset
 from tideover.agent.settings import NodeSettings
 from tideover.agent.startup.rank_environment import THREAD_COUNT_VARIABLES
 from tideover.filesystem.settings import FileServerSettings

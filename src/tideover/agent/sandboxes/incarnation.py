@@ -60,8 +60,8 @@ class Incarnation:
 
     @property
     def is_awaited(self) -> bool:
-        """Whether the supervisor owes a reply for which it waits for no rank."""
-        return any(not isinstance(item, messages.AwaitBoundary) for item, *_ in self._replies)
+        """Whether the supervisor owes a reply."""
+        return bool(self._replies)
 
     def call(
         self,

@@ -1,10 +1,6 @@
-"""Executes the instructions for an instance whose ranks run in a sandbox.
-
-To the protocol it has an empty set-up: a replacement runs no program code before it loads a bundle.
-"""
+"""Executes the instructions for an instance. A replacement runs no program code before its load."""
 
 import asyncio
-import contextlib
 import os
 import shutil
 import time
@@ -16,25 +12,22 @@ from tideover.agent.cache.bundles import Bundle
 from tideover.agent.context import NodeContext
 from tideover.agent.evidence import report_evidence
 from tideover.agent.files.service import FileService
-from tideover.agent.sandboxes.barriers import Barriers
-from tideover.agent.sandboxes.captures import SandboxCaptures
-from tideover.agent.sandboxes.cut import Cut
+from tideover.agent.sandboxes.capture import Capture
+from tideover.agent.sandboxes.cuts import SandboxCuts
 from tideover.agent.sandboxes.group_settings import create_group_settings
-from tideover.agent.sandboxes.incarnation import Incarnation, SandboxEndedError
+from tideover.agent.sandboxes.incarnation import Incarnation
 from tideover.agent.sandboxes.link_messages import LinkLost
 from tideover.agent.sandboxes.rank import SandboxRank
 from tideover.agent.sandboxes.rank_links import RankLinks
-from tideover.agent.sandboxes.shared_words import STEP, create_shared_words
 from tideover.agent.sandboxes.step_limit import StepLimit
 from tideover.agent.sandboxes.step_timer import StepTimer
 from tideover.agent.supervisor_messages import ErrorTextPrinted, LinesPrinted
 from tideover.agent.tasks import run_in_thread
-from tideover.checkpoint.piece import PieceLabel, PieceWriter, compute_piece_bound
 from tideover.errors import CorruptDataError
 from tideover.protocol import events, instructions
 from tideover.protocol.identifiers import Epoch
-from tideover.protocol.messages import CaptureSummary, Failure, Plan, Progress
-from tideover.protocol.steps import get_step
+from tideover.protocol.messages import Failure, Plan, Progress
+from tideover.protocol.steps import Stage, get_stage, get_step
 from tideover.supervisor import messages
 from tideover.support.exits import describe_exit
 
@@ -53,38 +46,27 @@ class SandboxInstance:
         print_error_text: Callable[[ErrorTextPrinted], None],
     ) -> None:
         self.instance_id, self.group = start.instance_id, start.group
-        self.setup_seconds = self.log_share = 0.0
         self._context = context
         self._print_lines = print_lines
         self._print_error_text = print_error_text
         self._directory = Path(context.settings.work_directory, f"{start.instance_id}-root")
         parameters = context.settings.parameters
-        words, self._words_descriptor = create_shared_words(parameters.group_size)
+        self.limit = StepLimit(parameters.group_size)
         self.ranks = [
-            SandboxRank(rank, item, parameters.group_size, parameters.group_count, self._send)
-            for rank, item in enumerate(words.ranks, start=self.group * parameters.group_size)
+            SandboxRank(rank, parameters.group_size, parameters.group_count, self._send)
+            for rank in range(
+                self.group * parameters.group_size, (self.group + 1) * parameters.group_size
+            )
         ]
-        for rank in self.ranks:
-            rank.reset()
         self.links = RankLinks(context, self.instance_id, self.ranks, plan)
         self.files = FileService(context, self.instance_id, self.group, plan, self._fail)
-        self._limit = StepLimit(words)
-        self._barriers = Barriers(context, self.group, self.links)
-        self.captures = SandboxCaptures(
-            context,
-            self.instance_id,
-            self.group,
-            self._limit,
-            self._proceed,
-            self._report_end,
-            self._fail,
-        )
+        self.cuts = SandboxCuts(context, self.instance_id, self.limit, self._send, self._fail)
         self._timer = StepTimer()
         self._incarnation: Incarnation | None = None
-        self._exit_task: asyncio.Task[None] | None = None
-        self._is_stopped = self._is_returning = self._has_failed = False
-        self._sampled_step, self._unblocked_at = 0, time.monotonic()
-        self._start_task = context.tasks.start(self._finish_setup(start))
+        self._is_stopped = self._has_failed = False
+        self._block_count, self._sampled_word, self._active_at = 0, 0, time.monotonic()
+        self._load_task: asyncio.Task[None] | None = None
+        asyncio.get_running_loop().call_soon(self._submit, events.InstanceReady(self.instance_id))
 
     @property
     def step_seconds(self) -> float:
@@ -97,41 +79,38 @@ class SandboxInstance:
         return self._timer.longest_seconds
 
     def execute(self, instruction: instructions.InstanceInstruction) -> None:
-        """Start to carry out an instruction. A sandbox has no live takeover."""
+        """Start to carry out an instruction."""
         tasks = self._context.tasks
         match instruction:
-            case instructions.SetLimit():
-                self.captures.set_limit(instruction.checkpoint_id)
-            case instructions.Capture() if self._is_returning:
-                tasks.start(self._capture_output(instruction))
-            case instructions.Capture():
-                self._start_cut(instruction)
-            case instructions.CancelCut():
-                if not self.sample().busy_ranks:  # A pause for a commit is no step's duration.
-                    self._timer.pause()
-                self.captures.cancel()
+            case instructions.Capture() if self._incarnation:
+                capture = Capture(
+                    self._context, instruction, self.group, self._incarnation, self.files
+                )
+                self.cuts.start_capture(instruction, capture)
             case instructions.Load():
                 bundle = self._context.cache.pin((instruction.checkpoint_id, self.group))
-                self._start_task = tasks.start(self._load(bundle, self._end_incarnation()))
-                self._start_task.add_done_callback(lambda _: self._context.cache.unpin(bundle))
+                self._load_task = tasks.start(self._load(bundle, self._end_incarnation()))
+                self._load_task.add_done_callback(lambda _: self._context.cache.unpin(bundle))
             case instructions.Resume():
                 self._resume(instruction.generation)
-            case instructions.ReturnFromRun():
-                self._is_returning = True
-                self._submit(events.InstanceExited(self.instance_id, None))
-            case instructions.StopInstance() if instruction.saves_evidence:
-                self._is_stopped = True
-                tasks.start(report_evidence(self._context, self.instance_id, self._save_evidence()))
             case instructions.StopInstance():
                 self._is_stopped = True
-                self._start_task.cancel()
-                tasks.start(self._clean_up(self._end_incarnation()))
+                if self._load_task:
+                    self._load_task.cancel()
+                if instruction.saves_evidence:
+                    self.cuts.end_cut(is_held=True)
+                    tasks.start(
+                        report_evidence(self._context, self.instance_id, self._save_evidence())
+                    )
+                else:
+                    tasks.start(self._clean_up(self._end_incarnation()))
+            case _:
+                self.cuts.execute(instruction)
 
-    def flush_lines(self) -> None:
-        """The supervisor sends each line at once, and before any later reply."""
-
-    def record_notice(self) -> None:
-        """No signal from outside reaches the ranks, so they need not know."""
+    def set_gate(self, step: int | None) -> None:
+        """Let no rank go beyond `step` completed steps."""
+        self.limit.gate_step = step
+        self.cuts.proceed()
 
     def apply_plan(self, plan: Plan) -> None:
         """Use new routes."""
@@ -140,63 +119,49 @@ class SandboxInstance:
 
     def sample(self) -> Progress:
         """Return where the ranks are."""
-        now, step = time.monotonic(), min(rank.words[STEP] for rank in self.ranks)
-        is_running = not (self.captures.is_held or self.captures.is_frozen)
-        if is_running:
-            self._timer.add_sample(step, now)
-        else:
+        now, limit, cuts = time.monotonic(), self.limit, self.cuts
+        if limit.update():
+            cuts.proceed()
+        words = dict(zip(self.ranks, limit.get_steps(), strict=True))
+        word, ranks = min(words.values()), [rank for rank in self.ranks if not rank.has_exited]
+        ranks = ranks if self.links.generation is not None else []
+        running = [rank for rank in ranks if not limit.is_reached(words[rank])]
+        calls = [f"rank {rank.rank}: {rank.blocked_call}" for rank in running if rank.blocked_call]
+        busy_ranks = tuple(rank.rank for rank in running if not rank.blocked_call)
+        has_steps = get_stage(word) == Stage.STEPS or (word and not get_stage(word))
+        if cuts.is_stopped or not (running and has_steps):
             self._timer.pause()
-        ranks = [rank for rank in self.ranks if is_running and not rank.has_exited]
-        calls = [f"rank {rank.rank}: {rank.blocked_call}" for rank in ranks if rank.blocked_call]
-        busy = [r for r in ranks if not r.blocked_call and r.words[STEP] < self._limit.step]
-        if self._incarnation and self._incarnation.is_awaited:
-            busy = self.ranks
-        if busy or not calls or step != self._sampled_step:
-            self._unblocked_at, self._sampled_step = now, step
-        is_stalled = now - self._unblocked_at > self._context.network.timeout_seconds / 2
+        else:
+            self._timer.add_sample(get_step(word), now)
+        is_waiting = cuts.is_stopped or (calls and not busy_ranks)
+        if not is_waiting or word != self._sampled_word:
+            self._active_at, self._sampled_word = now, word
+        is_stalled = now - self._active_at > self._context.network.timeout_seconds / 2
         return Progress(
             instance_id=self.instance_id,
-            step=get_step(step),
-            busy_ranks=tuple(rank.rank for rank in busy),
+            step=get_step(word),
+            stage=get_stage(word),
+            busy_ranks=busy_ranks,
             blocked_calls=tuple(calls[:MAX_REPORTED_CALLS]),
-            has_missed_cut=self.captures.has_missed_cut,
+            block_count=self._block_count,
+            is_at_limit=len(running) < len(ranks) and not limit.is_return_limit,
+            is_stopped=cuts.is_stopped,
+            is_awaited=cuts.is_awaited or bool(self._incarnation and self._incarnation.is_awaited),
             traffic=self.links.measure_traffic() if is_stalled else (),
+            step_count=limit.get_step_count(),
         )
-
-    async def _finish_setup(self, start: instructions.StartInstance) -> None:
-        """The protocol expects a bootstrap log of a launch, although nothing is replayed."""
-        if start.generation is not None:
-            count = self._context.settings.piece_count
-            pieces = await run_in_thread(self._create_empty_pieces, start.launch_id, 0, count)
-            self._add_bundle(start.launch_id, pieces)
-        self._submit(events.SetupDone(self.instance_id, 0, None, 0.0))
 
     def _resume(self, generation: Epoch) -> None:
         if self._incarnation is None:
             settings, file_channel = self._prepare_incarnation(None, "")
-            self._send(messages.Start(settings), [self._words_descriptor, file_channel])
+            self._send(messages.Start(settings), [self.limit.descriptor, file_channel])
             os.close(file_channel)
         if generation != self.links.generation:
             self.links.attach(generation, [])
             self.files.attach(generation)
-            self._cancel_exit_task()
         self.links.reconnect()
-        self.captures.is_held = False
-        self._proceed()
-        self._await_end_if_exited()
-
-    def _proceed(self) -> None:
-        if not self.captures.is_held:
-            self._send(messages.Proceed(), ())
-
-    def _start_cut(self, request: instructions.Capture) -> None:
-        def create_cut() -> Cut:  # `Resume` may follow `Capture`, and launch the first incarnation.
-            if self._incarnation is None:
-                raise SandboxEndedError
-            parts = (self._incarnation, self.files, self._barriers, self._limit)
-            return Cut(self._context, request, self.group, *parts)
-
-        self.captures.start(request, create_cut)
+        self.cuts.resume()
+        self._report_end()
 
     def _prepare_incarnation(
         self, file_piece: tuple[Buffer, int] | None, checkpoint_id: str
@@ -213,9 +178,7 @@ class SandboxInstance:
 
     def _end_incarnation(self) -> Incarnation | None:
         """Kill the sandbox, and return it."""
-        self.captures.is_held = True
-        self.captures.cancel()
-        self._cancel_exit_task()
+        self.cuts.end_cut(is_held=True)
         incarnation, self._incarnation = self._incarnation, None
         if incarnation:
             incarnation.kill()
@@ -225,10 +188,11 @@ class SandboxInstance:
         return incarnation
 
     async def _load(self, bundle: Bundle, previous: Incarnation | None) -> None:
-        interrupted_step = max(rank.words[STEP] for rank in self.ranks)
+        interrupted_step = get_step(max(self.limit.get_steps()))
         is_valid = await self._context.cache.verify(bundle)
         if previous:
             await asyncio.shield(previous.exit_code)
+        self.limit.clear_steps()
         for rank in self.ranks:
             rank.reset()
         try:
@@ -250,13 +214,14 @@ class SandboxInstance:
         incarnation = self._incarnation
         assert incarnation is not None
         request = messages.Start(settings, bundle.key[0], tuple(count for _, count in pieces))
-        descriptors = [self._words_descriptor, file_channel]
+        descriptors = [self.limit.descriptor, file_channel]
         descriptors += [buffer.descriptor for buffer, _ in pieces]
         reply = incarnation.call(request, messages.Restored, descriptors)
         os.close(file_channel)
         restored, _ = await asyncio.gather(reply, self.files.wait_until_ready())
         if restored.corruption is not None:
             raise CorruptDataError(restored.corruption)
+        self.cuts.is_at_boundary = restored.is_at_boundary
         return restored.step
 
     def _handle_event(self, event: messages.Event) -> None:
@@ -272,12 +237,17 @@ class SandboxInstance:
             case messages.Blocked():
                 self._get_rank(event.rank).blocked_call = event.description
                 if event.description:  # It may be a deadlock.
+                    self._block_count += 1
                     self._context.ticker.set_idle(False)
             case messages.CoresBound():
                 self._context.cache.cores.set_cpus(self.instance_id, event.cpus)
             case messages.RankExited():
                 self._get_rank(event.rank).has_exited = True
-                self._await_end_if_exited()
+                self._report_end()
+            case messages.AtBoundary():
+                self.cuts.handle_boundary(event.words)
+            case messages.Frozen():
+                self.cuts.handle_frozen(event)
             case messages.Failed():
                 self._fail(Failure(event.kind, event.message))
 
@@ -286,63 +256,12 @@ class SandboxInstance:
             ending = describe_exit(incarnation.exit_code.result())
             self._fail(Failure("crash", f"the sandbox of group {self.group} {ending}"))
 
-    def _await_end_if_exited(self) -> None:
-        """Other groups may run on for long, and the coordinator cuts without pause after an end."""
-        has_exited = all(rank.has_exited for rank in self.ranks)
-        if has_exited and self._exit_task is None and self.links.generation is not None:
-            self._exit_task = self._context.tasks.start(self._await_end(self.links.generation))
-
-    async def _await_end(self, generation: Epoch) -> None:
-        step = min(rank.words[STEP] for rank in self.ranks)
-        self._report_end(min(await self._barriers.exchange(str(generation), "exited", step)))
-
-    def _cancel_exit_task(self) -> None:
-        if self._exit_task:
-            self._exit_task.cancel()
-            self._exit_task = None
-
-    def _report_end(self, step: int) -> None:
-        self._submit(events.EndReached(self.instance_id, step))
-
-    async def _capture_output(self, request: instructions.Capture) -> None:
-        """All ranks have exited, so the files need no barrier."""
-        context, count = self._context, len(self.ranks)
-        label = PieceLabel(context.job_id, request.checkpoint_id, self.group, count)
-        with contextlib.suppress(ConnectionError):  # `_handle_exit` reports it.
-            file_piece = await self.files.take_snapshot(label, request.step, [])
-            pieces = await run_in_thread(
-                self._create_empty_pieces, request.checkpoint_id, request.step, count
-            )
-            self._add_bundle(request.checkpoint_id, [*pieces, file_piece])
-            summary = CaptureSummary(request.checkpoint_id, request.step, True, 0, file_piece[1], 0)
-            self._submit(events.CaptureDone(self.instance_id, summary))
-
-    def _create_empty_pieces(
-        self, checkpoint_id: str, step: int, count: int
-    ) -> list[tuple[Buffer, int]]:
-        pieces = []
-        for index in range(count):
-            buffer = self._context.cache.pool.acquire(compute_piece_bound())
-            label = PieceLabel(self._context.job_id, checkpoint_id, self.group, index)
-            pieces.append((buffer, PieceWriter(buffer.view, label, step).finish()))
-        return pieces
-
-    def _add_bundle(self, checkpoint_id: str, pieces: list[tuple[Buffer, int]]) -> None:
-        cache, buffers = self._context.cache, [buffer for buffer, _ in pieces]
-        if self._is_stopped:
-            for buffer in buffers:
-                cache.pool.release(buffer)
-            return
-        bundle = Bundle((checkpoint_id, self.group), buffers, [count for _, count in pieces])
-        cache.add_unhashed(bundle)
-        self._context.tasks.start(cache.compute_digests(bundle))
+    def _report_end(self) -> None:
+        if all(rank.has_exited for rank in self.ranks):
+            self._submit(events.EndReached(self.instance_id))
 
     async def _save_evidence(self) -> None:
         """The file server stays until the agent exits, since other groups' files may need it."""
-        self._start_task.cancel()
-        self._cancel_exit_task()
-        self.captures.is_held = True
-        self.captures.cancel()
         self._send(messages.EndRanks(), ())
         if self._incarnation and self.links.generation is not None:
             await self.files.save_evidence()
@@ -351,19 +270,19 @@ class SandboxInstance:
         if incarnation:
             await incarnation.exit_code
         self.files.close()
-        os.close(self._words_descriptor)
+        os.close(self.limit.descriptor)
         await run_in_thread(shutil.rmtree, self._directory, True)
 
     def _fail(self, failure: Failure) -> None:
         if not (self._has_failed or self._is_stopped):
             self._has_failed = True
-            step = min(rank.words[STEP] for rank in self.ranks)
+            step = get_step(min(self.limit.get_steps()))
             self._submit(events.InstanceFailed(self.instance_id, failure, step))
 
     def _get_rank(self, rank: int) -> SandboxRank:
         return self.ranks[rank % len(self.ranks)]
 
-    def _send(self, message: messages.Message, descriptors: Sequence[int]) -> None:
+    def _send(self, message: messages.Message, descriptors: Sequence[int] = ()) -> None:
         if self._incarnation:
             self._incarnation.send(message, descriptors)
 

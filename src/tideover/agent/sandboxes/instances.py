@@ -8,18 +8,16 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from tideover.agent.connections.requests import (
-    FenceRequest,
     FileRequest,
     RankRequest,
 )
 from tideover.agent.context import NodeContext
-from tideover.agent.sandboxes.fences import FenceTable
 from tideover.agent.sandboxes.instance import SandboxInstance
-from tideover.agent.sandboxes.shared_words import STEP
 from tideover.agent.sandboxes.slowdown import Slowdown, SlowdownMeter, StepMark
 from tideover.agent.supervisor_messages import ErrorTextPrinted, LinesPrinted
 from tideover.protocol import history, instructions
 from tideover.protocol.messages import BackgroundWork, Plan, PlanHeader, Progress
+from tideover.protocol.steps import Stage, get_step
 
 # A peer's connection waits this many failure timeouts for this node to learn the same plan.
 PLAN_TIMEOUTS = 4
@@ -50,14 +48,7 @@ class Instances:
         self._step_entry = (-1, 0.0)
         self._stalled_since: dict[tuple[str, int], float | None] = {}
         self._reserved_bytes = 0
-        self._fences = FenceTable(context.settings.parameters.group_count)
-
-    @property
-    def log_share(self) -> float:
-        """The highest of the instances, or 0 under a simulated link cap, which logs bypass."""
-        if self._context.settings.link_bytes_per_second is not None:
-            return 0.0
-        return max((instance.log_share for instance in self.instances.values()), default=0.0)
+        self._gate_step: int | None = None
 
     @property
     def is_restoring(self) -> bool:
@@ -68,21 +59,23 @@ class Instances:
         """Pass the last step of rank 0 to the meter, if it has run here since the last hold."""
         now, mark = time.monotonic(), None
         instance = next((item for item in self.instances.values() if item.group == 0), None)
-        if instance is None or instance.links.generation is None or instance.captures.is_held:
+        if instance is None or instance.links.generation is None or instance.cuts.is_held:
             self._stopped_at = now
             self._sampled_mark = None
-        elif (mark := self._read_mark(instance.ranks[0].words, now)).time <= self._stopped_at:
+        elif (
+            mark := self._read_mark(get_step(instance.limit.get_steps()[0]), now)
+        ).time <= self._stopped_at:
             mark = None
         self.slowdown.update(work, mark, now)
         if instance is None:  # Another node's measurements replace these.
             self.slowdown = SlowdownMeter(self._record_slowdown)
 
-    def _read_mark(self, words: memoryview, now: float) -> StepMark:
+    def _read_mark(self, step: int, now: float) -> StepMark:
         """A step has the time of the sample that first shows it."""
         if self._sampled_mark is None:
-            self._sampled_mark = StepMark(words[STEP], self._stopped_at)
-        elif self._sampled_mark.step != words[STEP]:
-            self._sampled_mark = StepMark(words[STEP], now)
+            self._sampled_mark = StepMark(step, self._stopped_at)
+        elif self._sampled_mark.step != step:
+            self._sampled_mark = StepMark(step, now)
         return self._sampled_mark
 
     def reserve_buffers(self, group_bytes: int) -> None:
@@ -99,6 +92,12 @@ class Instances:
             byte_counts = [group_bytes // parameters.group_size] * piece_count
             self._context.tasks.start(self._context.cache.reserve_buffers(byte_counts))
 
+    def set_gate(self, step: int | None) -> None:
+        """Let no rank of this node go beyond `step` completed steps."""
+        self._gate_step = step
+        for instance in self.instances.values():
+            instance.set_gate(step)
+
     def apply_plan(self, plan: Plan) -> None:
         """Use new routes."""
         self.plan = plan
@@ -113,6 +112,7 @@ class Instances:
             self.instances[instance_id] = SandboxInstance(
                 self._context, instruction, self.plan, self._print_lines, self._print_error_text
             )
+            self.instances[instance_id].set_gate(self._gate_step)
         else:
             self.instances[instance_id].execute(instruction)
         if isinstance(instruction, instructions.StopInstance):
@@ -123,19 +123,18 @@ class Instances:
         self._announce_change()
 
     def sample(self, uses_cpu: bool) -> tuple[Progress, ...]:
-        """Pass on the ranks' lines, and return where the ranks are."""
+        """Return where the ranks are."""
         samples = []
         previous, self._stalled_since = self._stalled_since, {}
         for instance in self.instances.values():
-            instance.flush_lines()
             progress = instance.sample()
-            progress = replace(progress, is_computing=uses_cpu and bool(progress.busy_ranks))
+            progress = replace(progress, is_computing=uses_cpu and progress.is_active)
             samples.append(progress)
             self._record_step(instance, progress)
-            has_timeout = self._context.settings.parameters.is_step_timeout_fixed
-            if progress.busy_ranks and (progress.step > 0 or (uses_cpu and not has_timeout)):
+            if progress.busy_ranks and progress.stage in (Stage.SETUP, Stage.STEPS):
                 marker = (instance.instance_id, progress.step)
                 since = previous.get(marker, time.monotonic())
+                since = time.monotonic() if since and instance.cuts.is_held else since
                 self._stalled_since[marker] = self._warn_of_stall(instance, progress, since)
         return tuple(samples)
 
@@ -161,12 +160,6 @@ class Instances:
                 await self._changed.wait()
         connection.close()
 
-    async def serve_fence(self, connection: socket.socket, request: FenceRequest) -> None:
-        """Answer before the caller's timeout, whether or not the fence is decided."""
-        network = self._context.network
-        result = await self._fences.enter(request, network.timeout_seconds / 2)
-        await network.reply(connection, result)
-
     def _record_step(self, instance: SandboxInstance, progress: Progress) -> None:
         if instance.group != 0 or instance.links.generation is None:
             return
@@ -178,7 +171,7 @@ class Instances:
                     instance_id=instance.instance_id,
                     group=0,
                     step=progress.step,
-                    step_seconds=instance.step_seconds / progress.step_stride,
+                    step_seconds=instance.step_seconds,
                 )
             )
 

@@ -3,7 +3,6 @@
 from collections.abc import Callable, Sequence
 
 from tideover.agent.sandboxes import link_messages
-from tideover.agent.sandboxes.shared_words import STEP
 from tideover.supervisor import messages
 
 
@@ -13,13 +12,11 @@ class SandboxRank:
     def __init__(
         self,
         rank: int,
-        words: memoryview,
         group_size: int,
         group_count: int,
         send: Callable[[messages.Message, Sequence[int]], None],
     ) -> None:
         self.rank = rank
-        self.words = words
         self.blocked_call: str | None = None
         self.has_exited = False
         self._group, index = divmod(rank, group_size)
@@ -30,7 +27,7 @@ class SandboxRank:
 
     def reset(self) -> None:
         """Forget the state of an incarnation that has ended."""
-        self.words[STEP], self.blocked_call, self.has_exited = 0, None, False
+        self.blocked_call, self.has_exited = None, False
 
     def send(self, message: link_messages.ToRank, descriptors: Sequence[int], /) -> None:
         """A new generation makes the connections to all other groups stale."""

@@ -1,7 +1,7 @@
 """Estimates the duration of a sandbox's steps from samples, since its ranks read no clock."""
 
-from tideover.agent.sandboxes.shared_words import LONG_STEP_MEMORY_NANOSECONDS
-
+# The longest step is forgotten if no similar one has followed for this long.
+LONG_STEP_MEMORY_SECONDS = 6 * 3600
 _MEAN_SAMPLE_COUNT = 8
 
 
@@ -35,7 +35,7 @@ class StepTimer:
         self._sampled_at = time
 
     def _note_step(self, seconds: float, time: float) -> None:
-        if time - self._long_step_at > LONG_STEP_MEMORY_NANOSECONDS / 1e9:
+        if time - self._long_step_at > LONG_STEP_MEMORY_SECONDS:
             self.longest_seconds = 0.0
         if 2 * seconds >= self.longest_seconds:
             self.longest_seconds, self._long_step_at = max(self.longest_seconds, seconds), time

@@ -26,7 +26,6 @@ from tideover.protocol.history import (
     NoticeReceived,
     Problem,
     Resumed,
-    SetupFinished,
 )
 from tideover.protocol.records import EXECUTABLE_KEY, IMAGE_KEY
 
@@ -148,22 +147,15 @@ def check_takeovers(
     first_commit_time = min((time for time, _ in commit_times), default=math.inf)
     final_time = min((time for time, is_final in commit_times if is_final), default=math.inf)
     starts = evidence.select(InstanceStarted)
-    replay_failures = _list_replay_failures(evidence)
     single_reclaims = [reclaim for reclaim in reclaims if reclaim.is_single]
     for reclaim in single_reclaims:
         start, end = reclaim.start_time, reclaim.end_time
-        # Before the first commit and after the last one, a relaunch is the only way back.
+        # Before the first commit a relaunch is the only way back; in a release also after the last.
         can_restore = first_commit_time < start and end <= final_time
-        # So it is without a bootstrap log.
         position = bisect.bisect_left(starts, start, key=get_time)
-        launch_id = starts[position - 1].launch_id if position else None
-        can_restore &= not any(
-            entry.is_corrupt and entry.checkpoint_id == launch_id and entry.time < end
-            for entry in evidence.select(BundleReleased)
-        )
-        # And after a replacement, or the spare of a rehearsal, has failed to replay the set-up.
-        can_restore &= not any(item == launch_id and time < end for item, time in replay_failures)
-        is_relaunched = not all(entry.is_replay for entry in _select_between(starts, start, end))
+        launch_ids = {entry.launch_id for entry in starts[:position]}
+        new_starts = _select_between(starts, start, end)
+        is_relaunched = any(entry.launch_id not in launch_ids for entry in new_starts)
         has_survivor = any(
             entry.node_id != reclaim.node_id
             for entry in _select_between(evidence.select(InstanceEnded), start, end)
@@ -215,21 +207,6 @@ def check_survival(evidence: Evidence, findings: GroupFindings) -> Verdict:
         f"{outcome.state if outcome else 'has not ended'}"
     )
     return verdict
-
-
-def _list_replay_failures(evidence: Evidence) -> list[tuple[str, float]]:
-    """Return the launch id and the time of each replay of a set-up that failed."""
-    finished_ids = {entry.instance_id for entry in evidence.select(SetupFinished)}
-    launch_ids = {
-        entry.instance_id: entry.launch_id
-        for entry in evidence.select(InstanceStarted)
-        if entry.is_replay and entry.instance_id not in finished_ids
-    }
-    return [
-        (launch_ids[entry.instance_id], entry.time)
-        for entry in evidence.select(InstanceEnded)
-        if entry.is_failure and entry.instance_id in launch_ids
-    ]
 
 
 def _select_between(entries: list[EntryType], start: float, end: float) -> list[EntryType]:

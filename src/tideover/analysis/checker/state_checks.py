@@ -14,20 +14,15 @@ from tideover.protocol.history import (
     OutputCompleted,
     OutputPublished,
     Resumed,
-    SetupFinished,
-    StateChecked,
     Synchronized,
-    TakeoverFinished,
 )
 from tideover.protocol.identifiers import Epoch, format_epoch, parse_epoch
-from tideover.protocol.records import EXECUTABLE_KEY
 
 
 def check_groups(evidence: GroupEvidence, copies: Copies, findings: GroupFindings) -> None:
     """Run the parts of P2 and P3 that concern one group at a time."""
     _check_instance_states(evidence, findings)
     _check_loads(evidence, copies, findings.verdicts["P2"])
-    _check_live_switches(evidence, findings.verdicts["P2"])
     _check_captures(evidence, copies, findings)
     _check_publications(evidence, findings)
 
@@ -83,37 +78,9 @@ def check_results(evidence: Evidence, findings: GroupFindings) -> Verdict:
     verdict.examined = (
         f"{len(commits)} cuts, the copies of {counts['bundles']} bundles, {counts['publications']} "
         f"publications{' and the finish' if is_finished else ''}; "
-        f"{_check_comparisons(evidence, verdict)}; not the comparison with an uninterrupted run"
+        "not the comparison with an uninterrupted run"
     )
     return verdict
-
-
-def _check_comparisons(evidence: Evidence, verdict: Verdict) -> str:
-    """Doubt each restore that was neither compared nor rehearsed. Return what was compared."""
-    checks = group_by(evidence.select(StateChecked), lambda entry: entry.kind)
-    rehearsals, restores = checks.get("rehearsal", []), checks.get("restore", [])
-    rehearsed_groups = _find_rehearsed_groups(rehearsals)
-    verdict.doubts += [entry.note for entry in checks.get("mismatch", [])]
-    verdict.doubts += [
-        f"group {entry.group} loaded step {entry.step} with no digest of the original's next step, "
-        "and passed no rehearsal"
-        for entry in restores
-        if not (entry.compared_step_count or entry.group in rehearsed_groups)
-    ]
-    return (
-        f"the step after {sum(entry.compared_step_count for entry in restores)} of "
-        f"{len(evidence.select(Loaded))} loads against the original's, and the rehearsed restores "
-        f"of {len(rehearsed_groups)} of {len(evidence.groups)} groups"
-    )
-
-
-def _find_rehearsed_groups(rehearsals: list[StateChecked]) -> set[int]:
-    """Return the groups in which each rank's first rehearsal, at whichever step, has passed."""
-    groups = {entry.group for entry in rehearsals}
-    for (group, _), entries in group_by(rehearsals, lambda item: (item.group, item.rank)).items():
-        if not all(entry.compared_step_count for entry in entries if entry.step == entries[0].step):
-            groups.discard(group)
-    return groups
 
 
 def _check_captures(evidence: GroupEvidence, copies: Copies, findings: GroupFindings) -> None:
@@ -150,12 +117,11 @@ def _check_instance_states(evidence: GroupEvidence, findings: GroupFindings) -> 
     verdict = findings.verdicts["P2"]
     generations: dict[str, Epoch] = {}
     positions: dict[str, str] = {}
-    launch_ids = {entry.instance_id: entry.launch_id for entry in evidence.select(InstanceStarted)}
-    state_types = {SetupFinished, Loaded, Synchronized, Captured, Resumed}
+    state_types = {InstanceStarted, Loaded, Synchronized, Captured, Resumed}
     # `isinstance` is slow for a class with a metaclass, as a struct is.
     for entry in [entry for entry in evidence.entries if type(entry) in state_types]:
-        if type(entry) is SetupFinished:
-            positions[entry.instance_id] = launch_ids.get(entry.instance_id, "")
+        if type(entry) is InstanceStarted:
+            positions[entry.instance_id] = entry.launch_id
         elif type(entry) is Loaded or type(entry) is Synchronized:
             positions[entry.instance_id] = entry.checkpoint_id
         elif type(entry) is Captured and entry.is_hold:
@@ -223,68 +189,13 @@ def _check_loads(evidence: GroupEvidence, copies: Copies, verdict: Verdict) -> N
             )
 
 
-def _check_live_switches(evidence: GroupEvidence, verdict: Verdict) -> None:
-    """A shadow takes over with the digest that its primary had at the same hold and step."""
-    holds = {
-        (entry.checkpoint_id, entry.group): entry
-        for entry in evidence.select(Captured)
-        if entry.is_hold
-    }
-    synchronizations = evidence.select(Synchronized)
-    for entry in synchronizations:
-        subject = f"group {entry.group} on {entry.node_id} was synchronised at step {entry.step}"
-        capture = holds.get((entry.checkpoint_id, entry.group))
-        if capture is not None and capture.step != entry.step:
-            verdict.violations.append(f"{subject}, but its primary held at step {capture.step}")
-    for switch in evidence.select(TakeoverFinished):
-        if switch.method != "live":
-            continue
-        subject = f"group {switch.group} switched to {switch.target_id} at step {switch.step}"
-        time = switch.time + evidence.job.tolerance
-        hold_ids = {
-            entry.checkpoint_id
-            for entry in synchronizations
-            if (entry.node_id, entry.group, entry.step)
-            == (switch.target_id, switch.group, switch.step)
-        }
-        captures = [holds.get((hold_id, switch.group)) for hold_id in hold_ids]
-        if not hold_ids:
-            verdict.add_finding(
-                f"{subject} without a synchronisation at that step",
-                is_certain=evidence.job.is_logged_until(switch.target_id, time),
-            )
-        elif not any(item and item.node_id == switch.source_id for item in captures):
-            verdict.add_finding(
-                f"{subject}, but {switch.source_id} did not capture the synchronised hold",
-                is_certain=evidence.job.is_logged_until(switch.source_id, time),
-            )
-
-
 def _check_failures(evidence: Evidence, verdict: Verdict) -> None:
-    """A run in which a failure was decided, or ranks diverged, must end as failed."""
+    """A run in which a failure was decided must end as failed."""
     for previous, record in itertools.pairwise(evidence.records):
         if previous.failure and record.outcome and record.outcome.state != "failed":
             verdict.violations.append(
                 f"the job {record.outcome.state} despite the failure in record {previous.index}: "
                 f"{previous.failure.message}"
-            )
-    tail = evidence.records[-1]
-    job = evidence.records[0].job
-    if job and EXECUTABLE_KEY in job.identity and tail.failure and tail.failure.is_permanent:
-        verdict.violations.append(f"a restart has changed the output: {tail.failure.message}")
-    if tail.kind != "finish":
-        return
-    failure_times = [
-        evidence.durable_times[record.index] + evidence.tolerance
-        for record in evidence.records
-        if record.failure or (record.outcome and record.outcome.state == "failed")
-    ]
-    for entry in evidence.select(InstanceEnded):
-        if entry.is_divergence is True:
-            start_time = evidence.lifetimes[entry.node_id][0]
-            verdict.add_finding(
-                f"the job finished although {entry.node_id} found a divergence: {entry.reason}",
-                is_certain=all(time < start_time for time in failure_times),
             )
 
 

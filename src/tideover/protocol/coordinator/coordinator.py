@@ -22,6 +22,7 @@ from tideover.protocol.coordinator.capacity import CapacityWait
 from tideover.protocol.coordinator.checkpoint import Checkpoints
 from tideover.protocol.coordinator.connections import Connections
 from tideover.protocol.coordinator.costs import Costs
+from tideover.protocol.coordinator.cut_progress import CutProgress
 from tideover.protocol.coordinator.cut_schedule import CutSchedule
 from tideover.protocol.coordinator.departures import Departures
 from tideover.protocol.coordinator.directives import Directives
@@ -131,15 +132,14 @@ class Coordinator:
             environment, log, inventory, reader, are_holders_gone=are_holders_gone
         )
         self._recovery = recovery = Recovery(
-            environment, members, log, inventory, reader, rank_map, hosts, checkpoints, takeovers,
-            restore_point,
+            environment, members, log, rank_map, hosts, checkpoints, takeovers, restore_point
         )  # fmt: skip
         self._loss_bound = loss_bound = LossBound(
             environment, members, log, redundancy, rank_map, checkpoints
         )
         self._failures = Failures(
             environment, members, log, costs, rank_map, hosts, departures, checkpoints, takeovers,
-            recovery, termination, loss_bound,
+            recovery, termination,
         )  # fmt: skip
         self._flush = flush = Flush(environment, members, log, inventory, reader)
         room = CacheRoom(environment, members, log, rank_map, checkpoints, flush)
@@ -150,9 +150,12 @@ class Coordinator:
             environment, log, rank_map, checkpoints, recovery
         )
         self._evacuation = Evacuation(environment, members, log, inventory, costs, checkpoints)
+        progress = CutProgress(
+            environment, log, costs, rank_map, checkpoints, takeovers, termination, loss_bound
+        )
         self._cut_schedule = CutSchedule(
             environment, log, costs, rank_map, checkpoints, takeovers, requests, termination, flush,
-            self._evacuation, loss_bound,
+            self._evacuation, loss_bound, progress,
         )  # fmt: skip
         self._capacity = capacity = CapacityWait(environment, recovery, takeovers)
         self._retention = retention = Retention(environment, log, inventory, rank_map, checkpoints)
@@ -172,8 +175,8 @@ class Coordinator:
             takeovers, flush, transfers, hedges, termination, loss_bound,
         )  # fmt: skip
         self._finish = Finish(
-            environment, members, log, rank_map, checkpoints, takeovers, recovery, requests,
-            transfers, termination,
+            environment, members, log, rank_map, checkpoints, takeovers, requests, transfers,
+            termination,
         )  # fmt: skip
         self._directives = Directives(
             environment, members, log, inventory, rank_map, departures, checkpoints, takeovers,
@@ -245,10 +248,8 @@ class Coordinator:
                 )
                 if report.state is None:
                     return
-                for part in (self._inventory, self._recovery):
+                for part in (self._inventory, self._recovery, self._termination):
                     part.note_node_state(report.state)
-                member_id = members[event.connection_id].node_id
-                self._termination.note_node_state(member_id, report.state)
             case events.Received(message=LinkFailure() as failure):
                 if event.connection_id in members and self._adoption.is_finished:
                     self._failures.handle_link_failure(members[event.connection_id], failure)
@@ -321,9 +322,12 @@ class Coordinator:
         return True
 
     def _estimate_time(self, commit: Commit | None) -> float:
-        """The previous coordinator's timers follow from how far the ranks are ahead."""
-        step_count = max(0, self._map.get_lowest_step() - (commit.step if commit else 0))
-        return self._environment.now - step_count * self._costs.highest.step_seconds
+        """The previous coordinator's timers follow from the log, and from the time at risk."""
+        newest, members = self._log.tail.newest_commit, self._members.by_node.values()
+        seconds = max((member.seconds_at_risk for member in members), default=0.0)
+        if newest is not None:
+            seconds += newest.observed_seconds - (commit.observed_seconds if commit else 0.0)
+        return self._environment.now - seconds
 
     def _accept_delegation(self, delegation: Delegation) -> None:
         if delegation.pending:
@@ -397,7 +401,6 @@ class Coordinator:
         if termination.outcome is None and output_commit is None:
             self._move_ranks()
         self._stop_if_captured()
-        termination.check_mismatches(self._takeovers.is_explainable)
         if termination.outcome is not None:
             self._recovery.end_ranks()
             termination.record_decisions()
@@ -410,14 +413,12 @@ class Coordinator:
         takeovers, recovery = self._takeovers, self._recovery
         for member in self._departures.list_quarantined():
             recovery.remove_node(member, "it is quarantined")
-        takeovers.remove_failed_standbys()
+        takeovers.remove_unsafe_standbys()
         takeovers.switch_routes()
         recovery.restore_groups()
         state, newest = self._map.header.state, self._log.tail.newest_commit
         if state != "running":
             takeovers.suspend_all()
-            if state == "launching" and recovery.is_first_start:
-                takeovers.schedule_rehearsal()
         elif newest is not None and newest.is_final:
             self._finish.finish_ranks(newest)
         else:
@@ -434,6 +435,7 @@ class Coordinator:
         self._replication.order_loads()
         self._replication.order_protection()
         self._replication.order_attempt_copies()
+        next_label = checkpoints.attempt.cut.label if checkpoints.attempt else None
         checkpoints.commit_if_saved()
         if output_commit is not None and self._termination.failure is None:
             self._finish.order_publication(output_commit)
@@ -448,6 +450,7 @@ class Coordinator:
             self._flush.update_flush(
                 is_urgent=self._save_requests.needs_flush() or is_paused,
                 is_last=self._termination.outcome is not None or bool(newest and newest.is_final),
+                next_label=next_label,
             )
         self._replication.order_uploads()
         self._transfers.finish_round()
@@ -455,7 +458,7 @@ class Coordinator:
 
     def _stop_if_captured(self) -> None:
         """Stop once the hold is captured, or at once if no rank has unsaved work."""
-        is_stepping = self._map.header.state == "running" and not self._recovery.is_returning
+        is_stepping = self._map.header.state == "running" and not self._recovery.is_finishing
         is_captured = not is_stepping or self._checkpoints.get_captured_hold()
         if self._termination.is_stop_requested and is_captured:
             if not is_stepping and self._termination.outcome is None:

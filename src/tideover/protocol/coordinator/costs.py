@@ -54,7 +54,7 @@ class Costs:
 
     @property
     def transfer_timeout_seconds(self) -> float:
-        """The time after which a checkpoint's copies, or a shadow at its hold, count as stuck."""
+        """The time after which a checkpoint's copies count as stuck."""
         return 2 * self.latency_seconds + self._parameters.heartbeat_seconds
 
     def update_estimates(self) -> None:
@@ -136,9 +136,7 @@ class Costs:
         elif self._has_full_cache:
             # A refusal is reported after one retry, and then starts an upload.
             latency_seconds += self._parameters.heartbeat_seconds + self._log.upload_seconds
-        # The cut may have to wait for a long step, such as one that writes a periodic output.
-        excess_seconds = self.highest.longest_step_seconds - 2 * self.highest.step_seconds
-        margin_seconds = max(0.0, excess_seconds) + compute_safety_margin(
+        margin_seconds = compute_safety_margin(
             latency_seconds,
             self.first_copy_rounds,
             notice_seconds,

@@ -1,10 +1,12 @@
 """Decides when the running job takes a checkpoint, and whether it holds there."""
 
+import math
 from dataclasses import dataclass
 
 from tideover.protocol import intervals
 from tideover.protocol.coordinator.checkpoint import Checkpoints
 from tideover.protocol.coordinator.costs import Costs
+from tideover.protocol.coordinator.cut_progress import CutProgress
 from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.coordinator.evacuation import Evacuation
 from tideover.protocol.coordinator.flush import Flush
@@ -14,12 +16,16 @@ from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.save_requests import SaveRequests
 from tideover.protocol.coordinator.takeovers import Takeovers
 from tideover.protocol.coordinator.termination import Termination
+from tideover.protocol.records import Commit
 from tideover.protocol.takeover_policy import may_finish_late
+
+# The first commit precedes the launch. The next measures the costs, and finds any obstacle early.
+FIRST_CUT_SECONDS = 10.0
 
 
 @dataclass(eq=False)
 class CutSchedule:
-    """A move, a pause, a relaunch and a stop need a hold. Any other cut lets the ranks go on."""
+    """A move, a pause and a stop need a hold. Any other cut lets the ranks go on."""
 
     _environment: Environment
     _log: Log
@@ -32,6 +38,7 @@ class CutSchedule:
     _flush: Flush
     _evacuation: Evacuation
     _loss_bound: LossBound
+    _progress: CutProgress
     _has_warned: bool = False
 
     def schedule_cut(self) -> None:
@@ -41,11 +48,15 @@ class CutSchedule:
         if self._needs_hold():
             if checkpoints.hold is None and not self._must_finish_attempt():
                 checkpoints.start_attempt(is_hold=True)
-            return
-        if checkpoints.hold is not None:
-            checkpoints.release_ranks()
-        if checkpoints.attempt is None and self._log.pending is None and self._is_cut_due():
-            checkpoints.start_attempt(is_hold=False)
+        else:
+            if checkpoints.hold is not None:
+                checkpoints.release_ranks()
+            if checkpoints.attempt is None and self._log.pending is None:
+                if self._is_cut_due():
+                    checkpoints.start_attempt(is_hold=False)
+                else:
+                    self._progress.advance_standing_cut()
+        self._progress.advance_attempt()
 
     def _warn_of_interval_limit(self) -> None:
         parameters, latency_seconds = self._environment.parameters, self._costs.latency_seconds
@@ -59,7 +70,6 @@ class CutSchedule:
         return bool(
             takeovers.is_hold_due()
             or takeovers.list_urgent_owners()
-            or takeovers.relaunch_reason
             or self._termination.is_stop_requested
         )
 
@@ -92,29 +102,33 @@ class CutSchedule:
         )
 
     def _is_cut_due(self) -> bool:
+        newest, instances = self._log.tail.newest_commit, self._map.list_instances()
+        if newest is None or all(item and item.has_exited for item in instances):
+            return True
+        have_returned = all(item and (item.has_returned or item.has_exited) for item in instances)
+        is_returning = have_returned and not self._log.may_return()
         return (
-            self._log.tail.newest_commit is None
+            (newest.stage != "return" if is_returning else self._is_periodic_cut_due(newest))
             or self._loss_bound.needs_cut
-            or self._is_periodic_cut_due()
             or self._needs_early_checkpoint()
             or self._save_requests.needs_checkpoint()
-            or any(item and item.end_step is not None for item in self._map.list_instances())
         )
 
-    def _is_periodic_cut_due(self) -> bool:
+    def _is_periodic_cut_due(self, newest: Commit) -> bool:
         """A periodic checkpoint may wait for the hold of a takeover, or for room in the caches."""
         environment = self._environment
         age_seconds = environment.now - self._checkpoints.started_at
-        if age_seconds < self._checkpoints.get_interval():
+        is_first_due = newest.cut_number <= 1 and not newest.is_boundary
+        interval_seconds = self._checkpoints.get_interval()
+        if age_seconds < min(interval_seconds, FIRST_CUT_SECONDS if is_first_due else math.inf):
+            return False
+        if self._map.is_blocked():  # It would interrupt the diagnosis of a deadlock.
             return False
         if self._flush.delays_cuts and self._log.flush is not None:
             return age_seconds >= intervals.compute_max_checkpoint_interval(
                 environment.parameters, self._costs.latency_seconds
             )
-        is_hold_near = any(
-            item.shadow_id or item.needs_hold for item in self._takeovers.by_group.values()
-        )
-        return not is_hold_near or not intervals.may_defer_checkpoint(
+        return not self._takeovers.list_ready_groups() or not intervals.may_defer_checkpoint(
             environment.parameters, self._costs.latency_seconds, age_seconds
         )
 

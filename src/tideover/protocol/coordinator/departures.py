@@ -16,7 +16,7 @@ class Departures:
     """Sets each member's `Departure`. An eviction overrides a notice, and a notice a drain.
 
     A drain is active only while the job has enough nodes without it. Nothing is reclaimed at its
-    deadline, which only ends the wait for a shadow that lags.
+    deadline, which only bounds the waits of its takeover.
 
     Attributes:
         quarantined_ids: The evicted nodes that may still be alive.
@@ -81,7 +81,7 @@ class Departures:
         counts = self._hosts.count_groups()
         candidates.sort(key=lambda member: (counts[member.node_id] > 0, member.is_safe))
         active += candidates[: max(0, surplus_count)]
-        seconds = self._costs.highest.setup_seconds + environment.parameters.max_loss_seconds
+        seconds = environment.parameters.max_loss_seconds
         for member in draining:
             drain = member.departure or Departure("drain", environment.now)
             drain = replace(drain, deadline=drain.started_at + seconds)

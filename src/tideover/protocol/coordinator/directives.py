@@ -67,7 +67,7 @@ class Directives:
             cut=self._checkpoints.get_cut(),
             retained_ids=self._retention.list_ids(),
             committed_id=tail.newest_commit.checkpoint_id if tail.newest_commit else None,
-            may_return=self._recovery.is_returning,
+            may_return=self._log.may_return(),
             interrupted_step=self._recovery.interrupted_step,
             stopped_run_index=tail.run_index if self._termination.is_stop_requested else None,
             log_position=None if tail.output else LogPosition(tail.index, tail.ballot),
@@ -196,7 +196,7 @@ class Directives:
         """Return the contingency if this spare is the one to have it."""
         header, newest = self._map.header, self._log.tail.newest_commit
         own_orders = self._routed_orders.get(self._environment.leader.node_id)
-        is_stepping = header.state == "running" and not self._recovery.is_returning
+        is_stepping = header.state == "running" and not self._recovery.is_finishing
         if not (is_stepping and newest and own_orders and member.is_safe):
             return None
         if self._contingency_ids is None:
@@ -207,10 +207,7 @@ class Directives:
         group, create_order = own_orders[0].group, self._transfers.create_contingency_order
         return Contingency(
             InstanceOrder(instance_id, group, None, None),
-            (
-                create_order((header.launch_id or "", group), None),
-                create_order((newest.checkpoint_id, group), newest.digests[group]),
-            ),
+            (create_order((newest.checkpoint_id, group), newest.digests[group]),),
         )
 
     def _expire_contingency(self, standby_orders: Container[str]) -> None:

@@ -10,9 +10,8 @@ from tideover.protocol.coordinator.departures import Departures
 from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.coordinator.hosts import Hosts
 from tideover.protocol.coordinator.log import Log
-from tideover.protocol.coordinator.loss_bound import LossBound
 from tideover.protocol.coordinator.membership import Member, Members
-from tideover.protocol.coordinator.plan import RankMap, is_restorable
+from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.recovery import Recovery
 from tideover.protocol.coordinator.stalled_links import find_stalled_groups
 from tideover.protocol.coordinator.takeovers import Takeovers
@@ -20,18 +19,17 @@ from tideover.protocol.coordinator.termination import Termination
 from tideover.protocol.identifiers import NO_EPOCH, Epoch, parse_epoch
 from tideover.protocol.messages import LinkFailure, Progress
 from tideover.protocol.records import Outcome
+from tideover.protocol.steps import Stage
 
 MAX_ATTEMPTS = 3
 # A program that fails whenever it saves passes the step of its last failure, but commits nothing.
 MAX_ATTEMPTS_WITHOUT_COMMIT = 6
-# Set-up and the code after job.run may take this many step timeouts.
+# Set-up, the code after job.run, a load and a capture may take this many step timeouts.
 OUTSIDE_STEP_TIMEOUTS = 6
-# A replacement moves to an idle node after this multiple of the measured set-up, plus two failure
-# timeouts, which a user raises for an overloaded machine, but at least this slack.
-REPLAY_TIME_FACTOR = 4
-MIN_REPLAY_SLACK_SECONDS = 10.0
 # A link's failures count together if they are at most this many failure timeouts apart.
 LINK_MEMORY_TIMEOUTS = 10
+# After this many failure timeouts every node has confirmed its sample, or has been removed.
+STALL_TIMEOUTS = 2
 
 
 def describe_exhausted_attempts(step_failure_count: int, commit_failure_count: int) -> str | None:
@@ -41,6 +39,19 @@ def describe_exhausted_attempts(step_failure_count: int, commit_failure_count: i
     if commit_failure_count >= MAX_ATTEMPTS_WITHOUT_COMMIT:
         return f"giving up after {MAX_ATTEMPTS_WITHOUT_COMMIT} attempts with no new checkpoint"
     return None
+
+
+def _describe_hang(progress: Progress, busy_seconds: float, timeout_seconds: float) -> str | None:
+    location = f"in step {progress.step}"
+    if progress.stage in (Stage.SETUP, Stage.RETURNED):
+        timeout_seconds *= OUTSIDE_STEP_TIMEOUTS
+        location = "in set-up or step 0" if progress.stage == Stage.SETUP else "after job.run"
+    if busy_seconds <= timeout_seconds:
+        return None
+    return (
+        f"rank(s) {', '.join(map(str, progress.busy_ranks))} made no progress {location} for "
+        f"{timeout_seconds:g} s (raise --step-timeout if that is normal)"
+    )
 
 
 @dataclass(eq=False)
@@ -58,15 +69,17 @@ class Failures:
     _takeovers: Takeovers
     _recovery: Recovery
     _termination: Termination
-    _loss_bound: LossBound
     stall_eviction_count: int = 0
     _attempt_count: int = 0
     _failed_step: int = 0
     _failure_epoch: Epoch = NO_EPOCH
-    _slow_replay_count: int = 0
-    _failure_counts: Counter[int] = field(default_factory=Counter)  # By the committed step.
+    # The cut number of the newest commit at the last crash. A hang is in later commits too.
+    _failed_cut_number: float = math.inf
+    _failure_counts: Counter[tuple[int, int]] = field(default_factory=Counter)  # By the commit.
+    _standby_failure_counts: Counter[str] = field(default_factory=Counter)  # By the routed id.
     _signalled_groups: set[tuple[str, int]] = field(default_factory=set)
-    _busy_since: dict[tuple[str, str, int], float] = field(default_factory=dict)
+    _busy_seconds: dict[object, float] = field(default_factory=dict)
+    _sampled_at: float = math.inf
     _stall: tuple[object, float] | None = None
     _broken_links: dict[LinkFailure, float] = field(default_factory=dict)
     _link_failed_at: dict[frozenset[str], float] = field(default_factory=dict)
@@ -78,21 +91,23 @@ class Failures:
 
     def note_pause(self) -> None:
         """Restart the timers after the coordinator's own process was suspended."""
-        self._busy_since.clear()
+        self._busy_seconds.clear()
         self._stall = None
 
     def detect_failures(self, *, is_sampling: bool) -> None:
         """Act on failed ranks and, with `is_sampling`, on hung and deadlocked ones."""
-        is_running = self._map.header.state == "running"
-        if is_running and self._attempt_count and self._map.get_job_step() > self._failed_step + 1:
-            self._attempt_count = 0
+        newest = self._log.tail.newest_commit
+        if self._attempt_count and self._map.header.state == "running":
+            is_past_cut = newest is not None and newest.cut_number > self._failed_cut_number + 1
+            if is_past_cut or self._map.get_job_step() > self._failed_step + 1:
+                self._attempt_count = 0
         self._check_broken_links()
         self._check_failures()
-        self._check_exit_balance()
+        self._check_standbys()
         if not is_sampling:
             return
         self._check_hangs()
-        self._checkpoints.restart_if_missed()
+        self._check_drain()
         self._check_deadlock()
 
     def handle_link_failure(self, member: Member, failure: LinkFailure) -> None:
@@ -115,12 +130,10 @@ class Failures:
             elif self._environment.now - time >= self._environment.parameters.heartbeat_seconds:
                 del self._broken_links[failure]
                 reason = f"a rank's connection to {failure.peer_node_id} is broken"
-                if failure.instance_id == failure.peer_instance_id:
-                    reason = f"a process of the model on {failure.peer_node_id} has ended"
                 self._recovery.roll_back(reason)
 
     def _is_current(self, failure: LinkFailure) -> bool:
-        """A route changes at a hold, with no message in flight, so old connections may break."""
+        """A route changes at a hold, with drained links, so old connections may break."""
         if failure.generation != self._map.header.generation:
             return False
         routed_ids = self._map.routed_ids
@@ -161,93 +174,80 @@ class Failures:
 
     def _check_failures(self) -> None:
         crashes: dict[int, str] = {}
-        interruptions: dict[int, str] = {}
         for group, instance in enumerate(self._map.list_instances()):
-            owner = self._map.get_owner(group) if instance and instance.failure else None
-            if instance is None or (owner and owner.state.fault):  # `NodeFaults` acts on that.
+            failure = instance.failure if instance else None
+            owner = self._map.get_owner(group) if failure else None
+            if failure is None or (owner and owner.state.fault):  # `NodeFaults` acts on that.
                 continue
-            failure = instance.failure
-            if failure is None:
-                if self._map.header.state == "restoring" and not is_restorable(instance):
-                    self._recovery.relaunch("ranks have left job.run or not yet reached it")
-                    return
-            elif failure.kind in ("error", "divergence", "inexact"):
+            if failure.kind == "error":
                 self._termination.end_job(Outcome("failed", failure.message))
                 return
-            elif failure.kind == "no_step":
-                if not self._recovery.repeat_last_steps():
-                    self._termination.end_job(Outcome("failed", failure.message))
-                return
-            elif failure.kind == "mismatch":
-                self._recovery.relaunch(
-                    f"a rank could not replay earlier communication calls: {failure.message}"
-                )
-                return
-            elif failure.kind == "interrupted":
-                interruptions[group] = failure.message
-            else:
-                crashes[group] = failure.message
+            crashes[group] = failure.message
         if crashes:
-            self._retry(next(iter(crashes.values())), tuple(crashes))
-        elif interruptions:
-            reason = next(iter(interruptions.values()))
-            self._recovery.restart_instances(reason, tuple(interruptions))
+            self._retry(next(iter(crashes.values())), tuple(crashes), is_crash=True)
 
-    def _check_exit_balance(self) -> None:
-        """No rank sees a message that arrives after its exit."""
-        if not self._recovery.is_returning or self._termination.outcome is not None:
-            return
-        balances = [item.exit_balance if item else None for item in self._map.list_instances()]
-        if None not in balances and (count := sum(filter(None, balances))):
-            message = (
-                f"{count} message(s) that ranks sent after job.run were not received. Receive "
-                "every message, and make the same collective calls on all ranks"
-            )
-            self._termination.end_job(Outcome("failed", message))
+    def _check_standbys(self) -> None:
+        for group, takeover in list(self._takeovers.by_group.items()):
+            standby = self._members.get_instance(takeover.target)
+            if standby and standby.failure and not takeover.is_speculative:
+                member = self._members.by_node[takeover.target.node_id]
+                if member.is_safe and member.state.fault is None:
+                    self._replace_standby(group, standby.failure.message)
+
+    def _replace_standby(self, group: int, message: str) -> None:
+        """A checkpoint that no standby can load would fail the job at its next loss."""
+        self._takeovers.release_standby(group)
+        route = self._map.plan.routes[group]
+        routed_id = route.instance_id if route else ""
+        self._standby_failure_counts[routed_id] += 1
+        message = f"a replacement for group {group} has failed: {message}"
+        if route and (
+            reason := describe_exhausted_attempts(self._standby_failure_counts[routed_id], 0)
+        ):
+            self._termination.end_job(Outcome("failed", f"{reason}: {message}"))
+        else:
+            self._environment.report_problem(message)
 
     def _check_hangs(self) -> None:
-        previous, self._busy_since = self._busy_since, {}
+        """No default can tell a long step from an endless loop, so only a fixed timeout ends it."""
+        now, is_fixed = self._environment.now, self._environment.parameters.is_step_timeout_fixed
+        elapsed_seconds, self._sampled_at = max(0.0, now - self._sampled_at), now
+        previous, self._busy_seconds = self._busy_seconds, {}
         for group, route in self._hosts.list_all_routes():
             instance = self._members.get_instance(route)
             progress = self._members.get_progress(route)
-            if instance is None or progress is None or not progress.busy_ranks:
+            if instance is None or progress is None:
                 continue
-            # A model that waits for a paused rank inside its own MPI library appears to be busy.
-            if instance.phase == "running" and self._loss_bound.is_waiting:
-                continue
-            marker = (route.instance_id, instance.phase, progress.step)
-            since = self._busy_since[marker] = previous.get(marker, self._environment.now)
-            is_replay = instance.phase == "starting" and instance.generation is None
-            if is_replay and self._is_replay_overdue(self._environment.now - since):
-                self._slow_replay_count += 1
-                self.evict_node(
-                    self._members.by_node[route.node_id],
-                    f"its ranks have not finished set-up in {self._environment.now - since:.0f} s",
-                )
-                return
-            # No default can tell a long step from an endless loop, so only a fixed one ends it.
-            if progress.is_computing and not self._environment.parameters.is_step_timeout_fixed:
-                if not is_replay:
-                    del self._busy_since[marker]
-                continue
-            timeout = self._compute_step_timeout()
-            location = f"in step {progress.step}"
-            if instance.phase in ("starting", "finishing"):
-                timeout *= OUTSIDE_STEP_TIMEOUTS
-                location = (
-                    "in set-up or step 0" if instance.phase == "starting" else "after job.run"
-                )
-            if self._environment.now - since > timeout:
-                message = (
-                    f"rank(s) {', '.join(map(str, progress.busy_ranks))} made no progress "
-                    f"{location} for {timeout:g} s (raise --step-timeout if that is normal)"
-                )
+            timeout, message = self._compute_step_timeout(), None
+            if progress.is_awaited and (is_fixed or not progress.is_computing):
+                marker: object = (route.instance_id, instance.phase, instance.cut)
+                seconds = previous.get(marker, -elapsed_seconds) + elapsed_seconds
+                self._busy_seconds[marker] = seconds
+                if seconds > OUTSIDE_STEP_TIMEOUTS * timeout:
+                    message = f"the sandbox of group {group} has not answered for {seconds:.0f} s"
+                    if self._evict_stuck_node(route.node_id, message):
+                        return
+            if is_fixed and progress.busy_ranks and (progress.stage or progress.step):
+                marker = (route.instance_id, instance.generation, progress.stage, progress.step)
+                seconds = previous.get(marker, -elapsed_seconds)
+                seconds += 0.0 if progress.is_stopped else elapsed_seconds
+                self._busy_seconds[marker] = seconds
+                message = message or _describe_hang(progress, seconds, timeout)
+            if message is not None:
                 self._hosts.exclude_instance(route.instance_id)
                 if self._takeovers.is_standby(group, route):
-                    self._takeovers.discard_standby(group, message, may_retry=True)
+                    self._replace_standby(group, message)
                 else:
                     self._retry(message, (group,))
                 return
+
+    def _evict_stuck_node(self, node_id: str, reason: str) -> bool:
+        """Return False if there is no spare, or if other nodes have been no better."""
+        if not self._hosts.list_spares() or self.stall_eviction_count >= MAX_ATTEMPTS:
+            return False
+        self.stall_eviction_count += 1
+        self.evict_node(self._members.by_node[node_id], reason)
+        return True
 
     def _compute_step_timeout(self) -> float:
         """The default knows nothing of the program, so it adapts to steps that are merely slow."""
@@ -257,47 +257,41 @@ class Failures:
         seconds = max(parameters.step_timeout_seconds, 2 * self._costs.highest.longest_step_seconds)
         return math.ldexp(seconds, self._attempt_count)
 
-    def _is_replay_overdue(self, elapsed_seconds: float) -> bool:
-        """The timeout doubles with each eviction, in case set-up is now slow on every node."""
-        setup_seconds = self._costs.highest.setup_seconds
-        slack_seconds = 2 * self._environment.parameters.failure_timeout_seconds
-        timeout = REPLAY_TIME_FACTOR * setup_seconds + max(MIN_REPLAY_SLACK_SECONDS, slack_seconds)
-        is_late = setup_seconds > 0 and elapsed_seconds > timeout * 2**self._slow_replay_count
-        return is_late and bool(self._hosts.list_spares())
+    def _check_drain(self) -> None:
+        """The frozen job's bytes in flight must keep falling."""
+        cut = self._checkpoints.attempt.cut if self._checkpoints.attempt else None
+        if cut is None or cut.phase != "freeze" or not cut.positions or cut.is_drained:
+            return
+        timeout = STALL_TIMEOUTS * self._environment.parameters.failure_timeout_seconds
+        if self._environment.now - cut.changed_at > timeout:
+            if pairs := find_stalled_groups(list(filter(None, self._map.list_samples()))):
+                self._handle_stalled_links(pairs)
+            else:
+                self._retry("the bytes in flight between the ranks do not arrive", ())
 
     def _check_deadlock(self) -> None:
-        header, cut = self._map.header, self._checkpoints.get_cut()
-        samples: list[Progress] = []
-        is_at_limit = self._loss_bound.is_waiting or (cut is not None and cut.step is None)
-        if header.state in ("launching", "running") and not is_at_limit:
-            samples = [item for item in self._map.list_samples() if item and not item.busy_ranks]
-        calls = [call for sample in samples for call in sample.blocked_calls]
-        if len(samples) < self._environment.parameters.group_count or not calls:
+        header, samples = self._map.header, list(filter(None, self._map.list_samples()))
+        is_stopped = any(sample.is_stopped for sample in samples)
+        if header.state != "running" or is_stopped or not self._map.is_blocked():
             self._stall = None
             return
-        marker = (header.epoch, samples)
+        marker, now = (header.epoch, samples), self._environment.now
         if self._stall is None or self._stall[0] != marker:
-            self._stall = (marker, self._environment.now)
-        # Every node has confirmed its sample by then, or has been removed.
-        if (
-            self._environment.now - self._stall[1]
-            < 2 * self._environment.parameters.failure_timeout_seconds
-        ):
+            self._stall = (marker, now)
+        timeout = STALL_TIMEOUTS * self._environment.parameters.failure_timeout_seconds
+        if now - self._stall[1] < timeout:
             return
         self._stall = None
         if pairs := find_stalled_groups(samples):
             self._handle_stalled_links(pairs)
             return
+        calls = [call for sample in samples for call in sample.blocked_calls]
         description = "; ".join(calls[:8]) + ("; ..." if calls[8:] else "")
-        if sum(sample.in_flight_balance for sample in samples):
-            self._retry(f"messages between ranks do not arrive: {description}", ())
-            return
         self._termination.end_job(
             Outcome(
                 "failed",
                 f"deadlock: no rank can continue and no message is in flight. {description}. "
-                "All ranks must make the same collective calls, receive each message in the step "
-                "in which it is sent, and end at the same step",
+                "All ranks must make the same collective calls, and end at the same step",
             )
         )
 
@@ -345,7 +339,7 @@ class Failures:
         self._signalled_groups.add((owner.node_id, group))
         return is_first
 
-    def _retry(self, message: str, lost_groups: tuple[int, ...]) -> None:
+    def _retry(self, message: str, lost_groups: tuple[int, ...], *, is_crash: bool = False) -> None:
         """Roll back, unless the job has failed too often at one step or since one commit."""
         counted_groups = [group for group in lost_groups if not self._attribute_to_notice(group)]
         if lost_groups and all(map(self._is_in_failed_attempt, counted_groups)):
@@ -354,12 +348,13 @@ class Failures:
             return
         self._failure_epoch = self._environment.create_epoch()
         commit = self._log.tail.newest_commit
-        committed_step = commit.step if commit else 0
-        self._failure_counts[committed_step] += 1
+        position = (commit.step, commit.cut_number if is_crash else 0) if commit else (0, 0)
+        self._failed_cut_number = position[1] if is_crash else math.inf
+        self._failure_counts[position] += 1
         previous_step = self._failed_step if self._attempt_count else 0
         self._failed_step = max(self._map.get_job_step(), previous_step)
         self._attempt_count += 1
-        commit_failure_count = self._failure_counts[committed_step]
+        commit_failure_count = self._failure_counts[position]
         if reason := describe_exhausted_attempts(self._attempt_count, commit_failure_count):
             self._termination.end_job(Outcome("failed", f"{reason}: {message}"))
         else:

@@ -1,4 +1,4 @@
-"""What follows the last step's commit: the return from `job.run`, and the final output."""
+"""What follows the commit of the ranks' exit: the final output."""
 
 from dataclasses import dataclass, field
 from typing import Literal
@@ -9,7 +9,6 @@ from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Members
 from tideover.protocol.coordinator.plan import RankMap
-from tideover.protocol.coordinator.recovery import Recovery
 from tideover.protocol.coordinator.save_requests import SaveRequests
 from tideover.protocol.coordinator.takeovers import Takeovers
 from tideover.protocol.coordinator.termination import Termination
@@ -27,7 +26,6 @@ class Finish:
     _map: RankMap
     _checkpoints: Checkpoints
     _takeovers: Takeovers
-    _recovery: Recovery
     _save_requests: SaveRequests
     _transfers: Transfers
     _termination: Termination
@@ -44,15 +42,18 @@ class Finish:
         )
 
     def finish_ranks(self, final_commit: Commit) -> None:
-        """Let `job.run` return, and capture the output directories after all ranks have exited."""
+        """Capture the output directories, once every instance has the state of `final_commit`."""
         self._takeovers.cancel_all()
         self._takeovers.suspend_all()
-        self._takeovers.clear_relaunch_request()
-        self._recovery.allow_return()
+        if not (self._checkpoints.attempt and self._checkpoints.attempt.is_output):
+            self._checkpoints.release_ranks()
+        generation = self._map.header.generation
         instances = self._map.list_instances()
         is_idle = self._checkpoints.attempt is None and self._log.pending is None
-        if is_idle and all(instance and instance.phase == "exited" for instance in instances):
-            self._checkpoints.start_output(final_commit.step)
+        if is_idle and all(
+            item and item.has_exited and item.generation == generation for item in instances
+        ):
+            self._checkpoints.start_output(final_commit)
             self._environment.output.append(history.PhaseStarted(phase="final_output"))
 
     def find_publishable_output(self) -> Commit | None:

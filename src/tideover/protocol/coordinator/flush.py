@@ -11,6 +11,7 @@ from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Members
 from tideover.protocol.coordinator.store_reader import StoreReader
 from tideover.protocol.identifiers import BundleKey
+from tideover.protocol.messages import CutLabel
 from tideover.protocol.records import Commit
 
 PRIOR_STORE_BYTES_PER_SECOND = 1e9
@@ -75,12 +76,13 @@ class Flush:
         remaining = self._find_remaining(newest)
         return not self._is_void(newest, remaining) and self._are_available(remaining)
 
-    def update_flush(self, *, is_urgent: bool, is_last: bool) -> None:
+    def update_flush(self, *, is_urgent: bool, is_last: bool, next_label: CutLabel | None) -> None:
         """Start, abandon or record a flush.
 
         Args:
             is_urgent: Start without waiting for the interval.
             is_last: No further commit will follow.
+            next_label: That of the checkpoint that is being saved.
         """
         log = self._log
         newest = log.tail.newest_commit
@@ -94,6 +96,12 @@ class Flush:
             is_due = (
                 is_urgent
                 or is_last
+                or (newest.stage == "return" and not log.may_return())
+                or (
+                    next_label is not None
+                    and newest.stage != "return"
+                    and self._must_retain(newest, next_label.is_boundary or next_label.is_final)
+                )
                 or self._environment.now - self._started_at >= self.get_interval()
             )
             # No record names a flush before a newer commit retires its checkpoint.
@@ -152,10 +160,19 @@ class Flush:
     def _must_abandon(self, commit: Commit, *, is_last: bool) -> bool:
         tail = self._log.tail
         newest, stored = tail.newest_commit, tail.newest_store_commit
-        if newest is None or commit.step > newest.step or self._is_void(commit, self.remaining):
+        if newest is None or commit.order > newest.order or self._is_void(commit, self.remaining):
             return True
-        is_obsolete = is_last or (stored is not None and stored.step >= commit.step)
+        is_returning = newest.stage == "return" and commit.stage != "return"
+        is_obsolete = is_returning or (stored is not None and stored.order >= commit.order)
+        is_obsolete |= is_last and (
+            newest.is_final or not self._must_retain(commit, newest.is_boundary)
+        )
         return (is_obsolete and commit.checkpoint_id != newest.checkpoint_id) or self._is_lost()
+
+    def _must_retain(self, commit: Commit, is_successor_boundary: bool) -> bool:
+        """Only the store keeps a boundary beyond the next commit. A departure goes first."""
+        is_departing = any(member.departure for member in self._members.by_node.values())
+        return commit.is_boundary and not (is_successor_boundary or is_departing)
 
     def _is_lost(self) -> bool:
         """A missing bundle's holders may reconnect, or one may have uploaded it before its end."""

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Member, Members
-from tideover.protocol.coordinator.plan import RankMap, is_restorable
+from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.takeover import Takeover
 from tideover.protocol.messages import Route
 
@@ -99,5 +99,5 @@ class Hosts:
             for instance in member.state.instances
             if instance.instance_id not in used_ids
             and instance.launch_id == self._map.header.launch_id
-            and is_restorable(instance)
+            and instance.phase != "failed"
         }

@@ -25,20 +25,12 @@ class Inventory:
     _kept_ids: Collection[str] = ()
     _stored: set[BundleKey] = field(default_factory=set)
     _corrupt_in_store: set[BundleKey] = field(default_factory=set)
-    _unstored_groups: dict[str, list[int]] = field(default_factory=dict)
 
     def is_stored(self, key: BundleKey) -> bool:
         """Return whether the store has a copy of the bundle that is not known to be corrupt."""
         if key in self._corrupt_in_store:
             return False
         return key in self._stored or key[0] in self._log.stored_ids
-
-    def list_unstored_groups(self, checkpoint_id: str, group_count: int) -> list[int]:
-        """Return the groups whose bundle has never been in the store."""
-        groups = self._unstored_groups.get(checkpoint_id, range(group_count))
-        unstored = [group for group in groups if (checkpoint_id, group) not in self._stored]
-        self._unstored_groups = {checkpoint_id: unstored}
-        return unstored
 
     def is_corrupt_in_store(self, key: BundleKey) -> bool:
         """Return whether the store's copy of the bundle failed verification."""

@@ -34,6 +34,15 @@ class Log:
         """The job's running time under all coordinators."""
         return self._environment.now - self._time_origin
 
+    def may_return(self) -> bool:
+        """Return whether the state at the end of `job.run` is saved as the user asks."""
+        needs_store = not self._environment.parameters.skips_final_flush
+        return any(
+            commit.stage == "epilogue"
+            or (commit.stage == "return" and (commit.level == "store" or not needs_store))
+            for commit in self.tail.commits
+        )
+
     def count_sudden_loss(self) -> None:
         """Add a rollback to the failure statistics of the next record."""
         self.sudden_loss_count += 1

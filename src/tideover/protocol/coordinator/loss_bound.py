@@ -19,7 +19,7 @@ class LossBound:
 
     Attributes:
         needs_cut: An agent that knows the newest commit pauses its ranks.
-        is_waiting: Ranks have reached the limit of their pause, and no cut takes them further.
+        is_waiting: An agent has paused its ranks.
     """
 
     _environment: Environment
@@ -39,11 +39,7 @@ class LossBound:
         pauses = {group: item.pause for group, item in enumerate(instances) if item and item.pause}
         newest_id = newest.checkpoint_id if newest else None
         self.needs_cut = any(pause.committed_id == newest_id for pause in pauses.values())
-        samples = self._map.list_samples() if pauses and not self._checkpoints.get_cut() else []
-        self.is_waiting = any(
-            sample is not None and group in pauses and sample.step >= pauses[group].step
-            for group, sample in enumerate(samples)
-        )
+        self.is_waiting = bool(pauses)
         if self.is_waiting and self.needs_cut:
             quiet_seconds = 2 * environment.parameters.max_loss_seconds
             if self._waited_at is None or environment.now - self._waited_at > quiet_seconds:

@@ -212,7 +212,6 @@ class Members:
         shares = [item.flush_share for item in samples if item.flush_share is not None]
         return Measurements(
             step_seconds=max([sample.step_seconds for sample in samples]),
-            setup_seconds=max([sample.setup_seconds for sample in samples]),
             capture_seconds=max([sample.capture_seconds for sample in samples]),
             transfer_seconds=max([sample.transfer_seconds for sample in samples]),
             checkpoint_seconds=max(costs, default=None),

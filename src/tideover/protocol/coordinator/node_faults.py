@@ -32,8 +32,8 @@ class NodeFaults:
     _failures: Failures
     _termination: Termination
     _faulty_since: float | None = None
-    _committed_step: int | None = None
-    # Both count from the commit of `_committed_step`.
+    _cut_number: int | None = None
+    # Both count from the commit of `_cut_number`.
     _attempt_count: int = 0
     _store_eviction_count: int = 0
     _blocking_since: dict[Member, float] = field(default_factory=dict)
@@ -41,7 +41,7 @@ class NodeFaults:
     def export_counts(self) -> FaultCounts:
         """Return the counts in the form that a successor adopts."""
         return FaultCounts(
-            self._committed_step,
+            self._cut_number,
             self._attempt_count,
             self._store_eviction_count,
             self._failures.stall_eviction_count,
@@ -49,15 +49,15 @@ class NodeFaults:
 
     def adopt_counts(self, counts: FaultCounts) -> None:
         """Continue the counts of the previous coordinator."""
-        self._committed_step, self._attempt_count = counts.committed_step, counts.attempt_count
+        self._cut_number, self._attempt_count = counts.cut_number, counts.attempt_count
         self._store_eviction_count = counts.store_eviction_count
         self._failures.set_stall_eviction_count(counts.stall_eviction_count)
 
     def replace_faulty_nodes(self) -> None:
         """Evict them, or fail the job if their replacements would have the same fault."""
         newest = self._log.tail.newest_commit
-        if newest is not None and newest.step != self._committed_step:
-            self._committed_step = newest.step
+        if newest is not None and newest.cut_number != self._cut_number:
+            self._cut_number = newest.cut_number
             self._attempt_count = self._store_eviction_count = 0
             self._failures.set_stall_eviction_count(0)
         members = self._members.by_node.values()
@@ -94,7 +94,7 @@ class NodeFaults:
         pending = self._log.pending
         is_local = (
             2 * len(faults) <= parameters.group_count
-            and (self._committed_step is not None or bool(pending and pending.commits))
+            and (self._cut_number is not None or bool(pending and pending.commits))
             and all(fault.is_certain for fault in faults.values())
         )
         has_spares = len(self._hosts.list_spares()) >= len(faults)
@@ -134,4 +134,4 @@ class NodeFaults:
             and (instance.capture is not None or order.position in (None, instance.position))
             for order in orders
         )
-        return not (is_ready or any(item and item.busy_ranks for item in self._map.list_samples()))
+        return not (is_ready or any(item and item.is_active for item in self._map.list_samples()))

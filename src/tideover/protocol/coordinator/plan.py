@@ -9,6 +9,7 @@ from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.messages import InstanceReport, Plan, PlanHeader, PlanState, Progress, Route
+from tideover.protocol.steps import Stage
 
 PlanChange = Literal["launch", "roll_back", "assign", "resume", "switch", "clear"]
 
@@ -106,14 +107,20 @@ class RankMap:
         """Return the lowest sampled step of the routed instances."""
         return max(0, min((sample.step for sample in self.list_samples() if sample), default=0))
 
+    def get_stage(self) -> Stage:
+        """Return the lowest sampled stage of the routed instances."""
+        return min((item.stage for item in self.list_samples() if item), default=Stage.COLLECTIVES)
+
+    def is_blocked(self) -> bool:
+        """Return whether ranks are blocked in calls, and none computes or waits for the runtime."""
+        samples = self.list_samples()
+        return all(item and not (item.busy_ranks or item.is_at_limit) for item in samples) and any(
+            item and item.blocked_calls for item in samples
+        )
+
     def get_job_step(self) -> int:
         """Return the lowest sampled step, or the newest commit's if the samples lag behind it."""
         newest = self._log.tail.newest_commit
-        return max(self.get_lowest_step(), newest.step if newest else 0)
-
-
-def is_restorable(instance: InstanceReport) -> bool:
-    """Return whether the instance can load a checkpoint, now or after replaying its set-up."""
-    if instance.phase in ("pending", "starting"):
-        return instance.generation is None
-    return instance.phase in ("held", "loading", "running")
+        if newest is None or (newest.stage == "collectives" and self.get_stage()):
+            return self.get_lowest_step()
+        return max(self.get_lowest_step(), newest.step)

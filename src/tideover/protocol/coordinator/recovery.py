@@ -11,12 +11,10 @@ from tideover.protocol import history
 from tideover.protocol.coordinator.checkpoint import Checkpoints
 from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.coordinator.hosts import Hosts
-from tideover.protocol.coordinator.inventory import Inventory
 from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Member, Members
-from tideover.protocol.coordinator.plan import RankMap, is_restorable
+from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.restore_point import RestorePoint
-from tideover.protocol.coordinator.store_reader import StoreReader
 from tideover.protocol.coordinator.takeovers import Takeovers
 from tideover.protocol.identifiers import parse_epoch
 from tideover.protocol.messages import NodeState, PlanHeader, Route
@@ -28,27 +26,22 @@ class Recovery:
 
     Attributes:
         waiting_since: Since when a group has had no node.
-        is_returning: `job.run` has been allowed to return, so ranks cannot roll back in place.
         interrupted_step: The highest step at which a rollback interrupted a rank.
     """
 
     _environment: Environment
     _members: Members
     _log: Log
-    _inventory: Inventory
-    _reader: StoreReader
     _map: RankMap
     _hosts: Hosts
     _checkpoints: Checkpoints
     _takeovers: Takeovers
     _restore_point: RestorePoint
     waiting_since: float | None = None
-    is_returning: bool = False
     interrupted_step: int = 0
     _kind: Literal["start", "rollback", "relaunch"] = "start"
     _paused_at_id: str | None = None
     _departed_ids: dict[int, str] = field(default_factory=dict)
-    _bootstrap_missing_since: float | None = None
     _announced_targets: tuple[str, ...] | None = None
 
     @property
@@ -56,15 +49,15 @@ class Recovery:
         """Whether no rank has run under this coordinator or was adopted by it."""
         return self._kind == "start"
 
+    @property
+    def is_finishing(self) -> bool:
+        """Whether the exit of all ranks is committed, so that only the output remains."""
+        newest = self._log.tail.newest_commit
+        return self._map.header.state == "running" and newest is not None and newest.is_final
+
     def note_node_state(self, state: NodeState) -> None:
         """Apply a member's report."""
         self.interrupted_step = max(self.interrupted_step, state.interrupted_step)
-
-    def allow_return(self) -> None:
-        """The last step is committed, so no cut is needed any more."""
-        if not self.is_returning:
-            self._checkpoints.release_ranks()
-            self.is_returning = True
 
     def adopt_plan(self) -> None:
         """Continue the running plan if all of its owners report it. Otherwise roll back."""
@@ -80,7 +73,7 @@ class Recovery:
             for instance in member.state.instances:
                 is_current = member.state.plan == header and instance.is_routed
                 if instance.launch_id == header.launch_id and instance.group not in current_groups:
-                    if is_current or (instance.is_routed and is_restorable(instance)):
+                    if is_current or (instance.is_routed and instance.phase != "failed"):
                         routes[instance.group] = Route(
                             instance.instance_id, member.node_id, member.node.address
                         )
@@ -88,14 +81,7 @@ class Recovery:
                         current_groups.add(instance.group)
         self._map.adopt_plan(header, routes)
         self._kind, self.waiting_since = "rollback", None
-        self.is_returning = any(
-            instance is not None and instance.phase in ("finishing", "exited")
-            for instance in self._map.list_instances()
-        )
-        commit = self._log.tail.newest_commit
-        if self.is_returning and not (commit and commit.is_final):
-            self.relaunch("ranks have left job.run, and the commit of their last step is revoked")
-        elif not self._can_continue(header, len(current_groups)):
+        if not self._can_continue(header, len(current_groups)):
             # Groups that have moved during a delegated hold report no capture of it.
             hold = self._checkpoints.get_captured_hold()
             self.roll_back("the coordinator changed and not every group reports the same plan")
@@ -106,7 +92,7 @@ class Recovery:
     def roll_back(self, reason: str, lost_groups: tuple[int, ...] = ()) -> None:
         """Roll back, and replace the instances of `lost_groups`."""
         state = self._map.header.state
-        if state == "launching" or self.is_returning:
+        if state == "launching":
             self.relaunch(reason)
             return
         self._paused_at_id = None
@@ -117,18 +103,6 @@ class Recovery:
         self._note_interrupted_step()
         self._checkpoints.release_ranks()
         self._map.apply_change("roll_back", dict.fromkeys(lost_groups))
-
-    def restart_instances(self, reason: str, groups: tuple[int, ...]) -> None:
-        """Give the groups new instances, on the nodes that have their pieces if those are safe."""
-        if self._map.header.state != "restoring":
-            self.roll_back(reason, groups)
-            return
-        owners = {group: self._map.get_owner(group) for group in groups}
-        routes = {
-            group: self._hosts.create_route(owner) if owner and owner.is_safe else None
-            for group, owner in owners.items()
-        }
-        self._map.apply_change("assign", routes, self._map.header.position)
 
     def remove_node(self, member: Member, reason: str) -> None:
         """Replace the instances of a node that is lost or quarantined."""
@@ -149,20 +123,13 @@ class Recovery:
                 self._departed_ids.setdefault(group, member.node_id)
 
     def relaunch(self, reason: str) -> None:
-        """Restart all ranks, run their set-up live, and restore the newest commit."""
+        """Give every group a new instance. They start the program unless there is a commit."""
         self._environment.output.append(history.RecoveryStarted(reason=f"{reason}; relaunching"))
         self.remove_ranks()
-
-    def repeat_last_steps(self) -> bool:
-        """Relaunch from the commit before the final one. Return whether that is possible."""
-        if is_possible := self._restore_point.reject_final_commit():
-            self.relaunch("the model was interrupted after its last step")
-        return is_possible
 
     def remove_ranks(self) -> None:
         """Remove every instance. If ranks are needed again, that is a relaunch."""
         self._kind, self._paused_at_id, self._announced_targets = "relaunch", None, None
-        self.is_returning = False
         self._note_interrupted_step()
         self._clear_plan()
 
@@ -176,7 +143,6 @@ class Recovery:
 
     def restore_groups(self) -> None:
         """Take every step towards `running` that the reports allow."""
-        self._relaunch_if_requested()
         # Ranks that resumed on a node that is about to go would have to stop again at once.
         if self._map.header.state == "restoring":
             for owner in self._takeovers.list_urgent_owners():
@@ -191,7 +157,6 @@ class Recovery:
             else:
                 self._prefer_contingency()
                 self._assign_missing_groups()
-                self._check_bootstrap_logs()
         if self._map.header.state == "waiting":
             self._launch()
         header = self._map.header
@@ -206,15 +171,6 @@ class Recovery:
             self._announce_restore(commit.checkpoint_id)
             if self._are_all_held(commit.checkpoint_id):
                 self._finish(commit.checkpoint_id, commit.step)
-
-    def _relaunch_if_requested(self) -> None:
-        """A takeover that needs a relaunch gets it once the hold is saved."""
-        state, reason = self._map.header.state, self._takeovers.relaunch_reason
-        is_saved = self._checkpoints.get_captured_hold() and self._checkpoints.attempt is None
-        if reason and (is_saved or state != "running"):
-            if state in ("running", "restoring"):
-                self.relaunch(reason)
-            self._takeovers.clear_relaunch_request()
 
     def _clear_plan(self) -> None:
         self._checkpoints.release_ranks()
@@ -268,9 +224,7 @@ class Recovery:
             for group, route in self._hosts.find_reusable_routes().items()
             if (current := self._map.plan.routes[group])
             and parse_epoch(current.instance_id)[:2] == environment.leader.ballot
-            and (
-                (instance := instances[group]) is None or instance.phase in ("pending", "starting")
-            )
+            and ((instance := instances[group]) is None or instance.position == instance.launch_id)
         }
         if routes:
             self._map.apply_change("assign", routes, self._map.header.position)
@@ -311,23 +265,6 @@ class Recovery:
         elif since is None:
             self.waiting_since = self._environment.now
         return hosts
-
-    def _check_bootstrap_logs(self) -> None:
-        launch_id = self._map.header.launch_id or ""
-        is_missing = any(
-            (instance is None or instance.phase == "pending")
-            and not self._inventory.is_available((launch_id, group), None)
-            for group, instance in enumerate(self._map.list_instances())
-        )
-        if not is_missing:
-            self._bootstrap_missing_since = None
-            return
-        if self._bootstrap_missing_since is None:
-            self._bootstrap_missing_since = self._environment.now
-        self._reader.request_scan()
-        if self._reader.scanned_since >= self._bootstrap_missing_since:
-            self._bootstrap_missing_since = None
-            self.relaunch("a bootstrap log is lost")
 
     def _announce_restore(self, checkpoint_id: str) -> None:
         members = self._members

@@ -41,7 +41,7 @@ class Replication:
     _spread_version: object = None  # Of the last state in which no bundle had to change pools.
 
     def order_loads(self) -> None:
-        """Have each node fetch what its instances still have to replay or load."""
+        """Have each node fetch what its instances still have to load."""
         if self._termination.outcome is not None:
             return
         header, newest = self._map.header, self._log.tail.newest_commit
@@ -58,9 +58,7 @@ class Replication:
                 self._order_load(group, route)
 
     def order_protection(self) -> None:
-        """Copy the bootstrap logs and the commits."""
-        for key in self._checkpoints.list_unsaved_bootstrap_keys():
-            self._transfers.protect(key, None)
+        """Copy the commits."""
         # A commit that is about to be superseded is copied only where it is in danger.
         is_lazy = self._are_links_needed()
         for commit in self._log.list_cached_commits():
@@ -91,19 +89,12 @@ class Replication:
             self._hedges.order_copies(attempt, groups)
 
     def order_uploads(self) -> None:
-        """Upload the bundles of the flush, and the bootstrap logs."""
-        header = self._map.header
-        bundles: list[tuple[BundleKey, str | None]] = []
-        if header.launch_id and header.state == "running" and self._termination.outcome is None:
-            group_count = len(self._environment.groups)
-            groups = self._inventory.list_unstored_groups(header.launch_id, group_count)
-            bundles += [((header.launch_id, group), None) for group in groups]
-        bundles += self._flush.remaining.items()
+        """Upload the bundles of the flush."""
         if self._log.get_pinned_id() is not None:
             is_lazy = self._are_links_needed()
             for key, digest in self._flush.remaining.items():
                 self._transfers.protect(key, digest, is_lazy=is_lazy)
-        self._transfers.upload_in_background(bundles)
+        self._transfers.upload_in_background(list(self._flush.remaining.items()))
 
     def _spread_newest_commit(self) -> None:
         """A replacement may be in the pool of the holder from which it has loaded."""
@@ -120,8 +111,6 @@ class Replication:
     def _order_load(self, group: int, route: Route) -> None:
         header, newest = self._map.header, self._log.tail.newest_commit
         instance = self._members.get_instance(route)
-        if header.state != "launching" and (instance is None or instance.phase == "pending"):
-            self._transfers.fetch(route.node_id, (header.launch_id or "", group), None)
         order = self._takeovers.create_order(group, route)
         position, digest = order.position, order.digest
         owner = self._map.get_owner(group)
@@ -133,11 +122,9 @@ class Replication:
         elif instance is not None and (
             instance.position == position
             or (instance.generation == header.generation and route == self._map.plan.routes[group])
-            # Its next report says whether it has kept the state of its shadows.
-            or (instance.shadow is not None and instance.shadow.checkpoint_id == position)
         ):
             return
-        if position is not None and (order.shadow_id is None or replaces_suspect):
+        if position is not None and position != header.launch_id:
             self._transfers.load(route.node_id, (position, group), digest)
 
     def _are_links_needed(self) -> bool:
@@ -147,10 +134,7 @@ class Replication:
         return is_restoring or bool(self._takeovers.by_group or (attempt and not attempt.is_saved))
 
     def _may_defer(self, key: BundleKey, *, is_moving: bool) -> bool:
-        """A shadow makes no copy of the hold, so a departing holder cannot wait for one."""
-        if is_moving and self._takeovers.by_group[key[1]].phase == "copying":
-            return True
-        if any(member.is_urgent for member in self._members.get_copies(key)):
-            return False
+        """A moving group's standby makes the first copy of the hold."""
         owner = self._map.get_owner(key[1])
-        return is_moving or (owner is not None and owner.is_safe)
+        is_urgent = any(member.is_urgent for member in self._members.get_copies(key))
+        return is_moving or (owner is not None and owner.is_safe and not is_urgent)

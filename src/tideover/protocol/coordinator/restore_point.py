@@ -7,9 +7,6 @@ from tideover.protocol.coordinator.store_reader import StoreReader
 from tideover.protocol.identifiers import BundleKey
 from tideover.protocol.records import Commit
 
-# A model that always crashes in its exit would otherwise repeat its last steps without end.
-MAX_FINAL_REVOCATION_COUNT = 2
-
 
 class RestorePoint:
     """The newest unrevoked commit, once it is certain and every bundle of it is available."""
@@ -31,18 +28,6 @@ class RestorePoint:
         self._abandoned_ids = set(log.list_referenced_ids() if are_holders_gone else ())
         # Since when each bundle is missing: by the clock, and in time spent watching heartbeats.
         self._missing_since: dict[BundleKey, tuple[float, float]] = {}
-        self._rejected_id: str | None = None
-
-    def reject_final_commit(self) -> bool:
-        """Have it revoked. Return False if no earlier commit exists, or after too many attempts."""
-        tail = self._log.tail
-        if (commit := tail.newest_commit) is None or not commit.is_final:
-            return True  # The previous coordinator has revoked it.
-        is_exhausted = sum(item.is_final for item in tail.revoked) >= MAX_FINAL_REVOCATION_COUNT
-        if is_exhausted or all(item.step == commit.step for item in tail.commits):
-            return False
-        self._rejected_id = commit.checkpoint_id
-        return True
 
     def is_settled(self) -> bool:
         """Return whether the log's newest commit, or the absence of any, may be acted on."""
@@ -56,7 +41,7 @@ class RestorePoint:
             for group, digest in enumerate(commit.digests)
             if not self._inventory.is_available((commit.checkpoint_id, group), digest)
         ]
-        is_unusable = commit.checkpoint_id in (self._rejected_id, *self._inventory.unusable_ids)
+        is_unusable = commit.checkpoint_id in self._inventory.unusable_ids
         if not missing_groups and not is_unusable:
             self._missing_since.clear()
             # From now on, nodes of this run hold copies of it.
@@ -109,8 +94,6 @@ class RestorePoint:
             ]
             lost_part = f"ranks {', '.join(ranges[:8])}{', ...' if ranges[8:] else ''}"
         fallback, reason = record.newest_commit, f"no valid copy is left for {lost_part}"
-        if commit.checkpoint_id == self._rejected_id:
-            reason = "the model's final output may need values that only a step computes"
         self._environment.report_problem(
             f"revoking the checkpoint of step {commit.step}: {reason}; "
             f"the job continues from step {fallback.step if fallback else 0}"

@@ -23,7 +23,7 @@ class Retention:
     _flush_id: str | None = None
 
     def list_ids(self) -> tuple[str, ...]:
-        """Return the checkpoints and the launch whose bundles stay in the caches."""
+        """Return the checkpoints whose bundles stay in the caches."""
         log, checkpoints = self._log, self._checkpoints
         subjects = (
             *log.list_cached_commits(),
@@ -33,7 +33,7 @@ class Retention:
             log.flush,
         )
         checkpoint_ids = [subject.checkpoint_id for subject in subjects if subject is not None]
-        return tuple(sorted(filter(None, {*checkpoint_ids, self._map.header.launch_id})))
+        return tuple(sorted(set(checkpoint_ids)))
 
     def collect_garbage(self) -> None:
         """Delete from the store what no record names and no upload is adding to."""

@@ -19,6 +19,7 @@ from tideover.protocol.coordinator.recovery import Recovery
 from tideover.protocol.coordinator.takeovers import Takeovers
 from tideover.protocol.coordinator.termination import Termination
 from tideover.protocol.status import JobState, JobStatus, NodeStatus
+from tideover.protocol.steps import Stage
 
 
 @dataclass(frozen=True)
@@ -46,16 +47,16 @@ class StatusView:
         tail, state = self._log.tail, self._get_job_state()
         newest, stored = tail.newest_commit, tail.newest_store_commit
         committed_step = newest.step if newest else 0
-        step_count = next((item.step_count for item in self._map.list_instances() if item), None)
-        step = self._map.get_job_step()
-        stride = max((item.step_stride for item in self._map.list_samples() if item), default=1)
-        step_seconds = self._costs.highest.step_seconds / stride
-        estimated_seconds = (step - committed_step) * step_seconds
+        step_count = next((item.step_count for item in self._map.list_samples() if item), None)
+        step, step_seconds = self._map.get_job_step(), self._costs.highest.step_seconds
+        has_declared_steps = newest is not None and newest.stage != "collectives"
+        estimated_seconds = max(0, step - committed_step) * step_seconds
         outcome = tail.outcome or self._termination.outcome
         return JobStatus(
             state=state,
             step=step,
             step_count=committed_step if newest and newest.is_final else step_count,
+            has_declared_steps=has_declared_steps or self._map.get_stage() >= Stage.STEPS,
             committed_step=committed_step,
             store_step=stored.step if stored else 0,
             step_seconds=step_seconds,
@@ -74,7 +75,10 @@ class StatusView:
         newest = self._log.tail.newest_commit
         cut_time = self._checkpoints.get_cut_time(newest.checkpoint_id if newest else "")
         start_time = max(cut_time, self._map.resumed_at)
-        is_stepping = state == "running" or self._is_waiting_for_commit()
+        is_epilogue = (
+            state == "finishing" and self._log.may_return() and not self._recovery.is_finishing
+        )
+        is_stepping = state == "running" or is_epilogue or self._is_waiting_for_commit()
         if not is_stepping or self._checkpoints.get_captured_hold():
             return min(estimated_seconds, now - cut_time)
         # The agents' clocks omit the pauses, and may not know of the newest commit yet.
@@ -94,7 +98,9 @@ class StatusView:
             return tail.outcome.state
         if outcome is not None and outcome.state != "finished":
             return "stopping"
-        if self._recovery.is_returning or (tail.output and state == "waiting"):
+        newest = tail.newest_commit
+        has_returned = state == "running" and newest and newest.stage in ("return", "epilogue")
+        if self._recovery.is_finishing or has_returned or (tail.output and state == "waiting"):
             return "finishing"
         if self._capacity.is_waiting or self._is_waiting_for_commit():
             return "paused"
@@ -123,7 +129,11 @@ class StatusView:
             return f"the store requests of {node_ids[0]}{others} keep failing"
         if member := next((item for item in members if item.state.refusals), None):
             return f"{member.node_id} lacks room: {member.state.refusals[0].message}"
-        return ""
+        if self._recovery.is_finishing or self._log.may_return():
+            return ""
+        newest = self._log.tail.newest_commit
+        is_returning = newest is not None and newest.stage == "return"
+        return "job.run returns when the store has its last step" if is_returning else ""
 
     def _list_nodes(self, now: float) -> tuple[NodeStatus, ...]:
         owned: dict[str, list[int]] = defaultdict(list)

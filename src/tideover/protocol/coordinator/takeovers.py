@@ -1,6 +1,5 @@
 """Moves groups off departing and shared nodes while the job runs, or pauses it in time."""
 
-from collections import Counter
 from dataclasses import dataclass, field
 
 from tideover.protocol import history
@@ -12,22 +11,13 @@ from tideover.protocol.coordinator.inventory import Inventory
 from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.coordinator.plan import RankMap
-from tideover.protocol.coordinator.takeover import LIVE_PHASES, Takeover
+from tideover.protocol.coordinator.takeover import Takeover
 from tideover.protocol.messages import (
-    DigestMismatch,
     FirstCopy,
     InstanceOrder,
-    InstanceReport,
     Route,
-    TakeoverPhase,
     TakeoverState,
 )
-from tideover.protocol.takeover_policy import is_live_better, may_defer_waves
-
-MAX_STANDBY_CRASHES = 2
-REHEARSAL_GROUP = 0
-# A departing node's bundle is copied twice in a row, and its link carries its partner's too.
-ATTEMPT_TRANSFER_COUNT = 3
 
 
 @dataclass(eq=False)
@@ -36,7 +26,6 @@ class Takeovers:
 
     Attributes:
         by_group: The takeovers. `_hosts` reads the same dict.
-        relaunch_reason: Why no standby can be made, so that all ranks must be relaunched.
         paused_since: Since when the ranks have been held for lack of a replacement.
     """
 
@@ -49,23 +38,12 @@ class Takeovers:
     _hosts: Hosts
     _checkpoints: Checkpoints
     by_group: dict[int, Takeover]
-    relaunch_reason: str | None = None
     paused_since: float | None = None
-    _is_rehearsal_due: bool = False
-    _are_waves_too_slow: bool = False
     _busy_target_ids: set[str] = field(default_factory=set)
-    _crash_counts: Counter[int] = field(default_factory=Counter)
 
     def is_standby(self, group: int, route: Route) -> bool:
         """Return whether the route is the target of the group's takeover."""
         return group in self.by_group and self.by_group[group].target == route
-
-    def is_explainable(self, mismatch: DigestMismatch) -> bool:
-        """Return whether the standby is still going to load the hold at which it differed."""
-        hold = self._checkpoints.hold
-        return (hold is not None and hold.checkpoint_id == mismatch.checkpoint_id) and any(
-            item.target.instance_id == mismatch.instance_id for item in self.by_group.values()
-        )
 
     def list_ready_groups(self) -> list[int]:
         """Return the groups whose standby needs the job to hold."""
@@ -80,7 +58,8 @@ class Takeovers:
             item.needs_hold or item.is_speculative for item in self.by_group.values()
         )
         return are_all_ready or not all(
-            self.by_group[group].may_delay_hold
+            self._environment.now - self.by_group[group].changed_at
+            <= self._costs.transfer_timeout_seconds
             and (owner := self._map.get_owner(group))
             and owner.slack_seconds > self._costs.compute_first_copy_latency(owner)
             for group in ready_groups
@@ -107,45 +86,26 @@ class Takeovers:
     def create_order(self, group: int, route: Route) -> InstanceOrder:
         """Return an instance's order, with the checkpoint that it loads outside the generation."""
         hold, commit = self._checkpoints.hold, self._log.tail.newest_commit
-        position = digest = shadow_id = None
+        position = digest = None
         seconds_at_risk = 0.0
         if self.is_standby(group, route):
-            shadow_id = self.by_group[group].shadow_id
-            is_due = self.by_group[group].needs_hold and not self._awaits_captures(group)
-            if hold is not None and group in hold.summaries and is_due:
+            if hold is not None and group in hold.summaries and self.by_group[group].needs_hold:
                 position, digest = hold.checkpoint_id, hold.digests.get(group)
                 seconds_at_risk = hold.summaries[group].seconds_at_risk
         else:
             position = self._map.header.position
             if commit is not None and commit.checkpoint_id == position:
                 digest = commit.digests[group]
-        return InstanceOrder(route.instance_id, group, position, digest, shadow_id, seconds_at_risk)
-
-    def _awaits_captures(self, group: int) -> bool:
-        """A diverged standby's load ends all ranks, so each group must have captured the hold."""
-        member = self._members.by_node.get(self.by_group[group].target.node_id)
-        has_diverged = member is not None and member.state.digest_mismatch is not None
-        return has_diverged and self._checkpoints.get_captured_hold() is None
+        return InstanceOrder(route.instance_id, group, position, digest, seconds_at_risk)
 
     def export_states(self) -> dict[int, TakeoverState]:
-        """Return the takeovers in the form that a successor adopts, which a rehearsal lacks."""
-        return {
-            group: takeover.export_state()
-            for group, takeover in self.by_group.items()
-            if not self._is_rehearsal(group)
-        }
+        """Return the takeovers in the form that a successor adopts."""
+        return {key: TakeoverState(item.target, item.phase) for key, item in self.by_group.items()}
 
     def adopt_states(self, states: dict[int, TakeoverState]) -> None:
         """Continue the takeovers of the coordinator that delegated its role."""
         for group, state in states.items():
-            self.by_group[group] = Takeover(self._environment, self._costs, state)
-
-    def schedule_rehearsal(self) -> None:
-        """Have a spare shadow one group without taking it over, once the job has a commit.
-
-        A program whose steps cannot be repeated is thus found at its start.
-        """
-        self._is_rehearsal_due = self._environment.parameters.takeover_method != "copy"
+            self.by_group[group] = Takeover(state.target, self._environment.now, state.phase)
 
     def release_standby(self, group: int) -> Route | None:
         """End the group's takeover, if it has one, and return the standby's route."""
@@ -157,46 +117,17 @@ class Takeovers:
         self.by_group.clear()
 
     def suspend_all(self) -> None:
-        """The ranks do not step, so no standby can follow them. The standbys stay."""
+        """The ranks do not run, so they cannot be held. The standbys stay."""
         self.paused_since = None
         for takeover in self.by_group.values():
-            takeover.enter_phase("preparing")
+            takeover.enter_phase("preparing", self._environment.now)
 
-    def clear_relaunch_request(self) -> None:
-        """The relaunch has started, or is no longer needed."""
-        self.relaunch_reason = None
-
-    def remove_failed_standbys(self) -> None:
-        """Drop the standbys that cannot take over."""
+    def remove_unsafe_standbys(self) -> None:
+        """Drop the standbys whose nodes are lost or departing."""
         for group, takeover in list(self.by_group.items()):
             member = self._members.by_node.get(takeover.target.node_id)
-            standby = self._members.get_instance(takeover.target)
-            failure = standby.failure if standby else None
             if member is None or not member.is_safe:
-                # A rehearsal may be what killed the node, so it is not repeated.
-                self._is_rehearsal_due &= member is not None and member.state.fault is None
                 del self.by_group[group]
-            elif takeover.is_speculative:
-                continue
-            elif failure is not None:
-                self.discard_standby(group, failure.message, may_retry=failure.kind == "crash")
-            elif (standby is None or standby.phase == "pending") and self._is_bootstrap_lost(group):
-                self.discard_standby(group, "a bootstrap log is lost", may_retry=False)
-
-    def discard_standby(self, group: int, reason: str, *, may_retry: bool) -> None:
-        """Drop a standby that failed or hangs. If another would too, ask for a relaunch."""
-        del self.by_group[group]
-        if self._is_rehearsal(group):
-            self._is_rehearsal_due = False
-            self._environment.report_problem(
-                f"a takeover will relaunch all ranks, since a spare could not replay the "
-                f"program's set-up: {reason}"
-            )
-            return
-        self._crash_counts[group] += 1
-        if not may_retry or self._crash_counts[group] >= MAX_STANDBY_CRASHES:
-            del self._crash_counts[group]
-            self.relaunch_reason = f"a replacement could not replay the program's set-up: {reason}"
 
     def switch_routes(self) -> None:
         """Route each group to its standby once that has the state of the hold."""
@@ -207,28 +138,24 @@ class Takeovers:
         for group, takeover in list(self.by_group.items()):
             source = self._map.plan.routes[group]
             standby = self._members.get_instance(takeover.target)
-            if not (source and standby and takeover.get_position(standby) == hold.checkpoint_id):
+            if not (source and standby and standby.position == hold.checkpoint_id):
                 continue
             del self.by_group[group]
-            if self._is_rehearsal(group):
-                self._is_rehearsal_due = False
-                continue
             routes[group] = takeover.target
-            self._crash_counts.pop(group, None)
             self._environment.output.append(
                 history.TakeoverFinished(
                     group=group,
                     source_id=source.node_id,
                     target_id=takeover.target.node_id,
                     step=hold.summaries[group].step,
-                    method="live" if takeover.shadow_id else "copy",
+                    method="copy",
                 )
             )
         if routes:
             self._map.apply_change("switch", routes, hold.checkpoint_id)
 
     def note_exclusive_copies(self, copies: list[FirstCopy]) -> None:
-        """The waves of a live takeover must leave the links of these copies' targets to them."""
+        """A standby's load must leave the links of these copies' targets to them."""
         self._busy_target_ids = {copy.target_id for copy in copies}
 
     def update_takeovers(self) -> None:
@@ -249,14 +176,11 @@ class Takeovers:
         """Give the available nodes to the groups that need to move, earliest deadline first."""
         warned = [group for group, _ in self.list_warned_owners()]
         packed = self._list_packed_groups()
-        self._is_rehearsal_due &= not (warned or packed)
         moving = list(dict.fromkeys(warned + self._list_suspected_groups() + packed))
-        if self._is_rehearsal_due and self._log.tail.newest_commit is not None and not moving:
-            moving = [REHEARSAL_GROUP]
         for group in set(self.by_group).difference(moving):
             del self.by_group[group]
         waiting = [group for group in moving if group not in self.by_group]
-        if not waiting or self.relaunch_reason is not None:
+        if not waiting:
             return
         reusable = self._hosts.find_reusable_routes()
         for group in waiting:
@@ -272,10 +196,8 @@ class Takeovers:
 
     def _start_standby(self, group: int, host: Member) -> None:
         owner = self._map.get_owner(group)
-        if self._is_rehearsal(group) or self._is_speculative(group):
+        if self._is_speculative(group):
             self._add_takeover(group, self._hosts.create_route(host))
-        elif self._is_bootstrap_lost(group):
-            self.relaunch_reason = "a bootstrap log is lost"
         elif owner is not None:
             self._add_takeover(group, self._hosts.create_route(host))
             self._environment.output.append(
@@ -284,76 +206,27 @@ class Takeovers:
                 )
             )
 
-    def _is_bootstrap_lost(self, group: int) -> bool:
-        """In any other state of the plan, `Recovery` decides that."""
-        header = self._map.header
-        key = (header.launch_id or "", group)
-        return header.state == "running" and not self._inventory.is_available(key, None)
-
     def _add_takeover(self, group: int, target: Route) -> None:
-        state = TakeoverState(target, "preparing", None)
-        self.by_group[group] = Takeover(self._environment, self._costs, state)
+        self.by_group[group] = Takeover(target, self._environment.now)
 
     def _update_phase(self, group: int, takeover: Takeover) -> None:
         standby, owner = self._members.get_instance(takeover.target), self._map.get_owner(group)
+        takeover.is_speculative, now = self._is_speculative(group), self._environment.now
         # An instance that returns from a partition is still "running", in an old generation.
-        takeover.set_speculative(self._is_speculative(group))
         is_prepared = standby is not None and standby.phase in ("held", "loading", "running")
-        if owner is None or standby is None or not is_prepared or takeover.is_speculative:
-            takeover.enter_phase("preparing")
-            return
-        is_target_busy = takeover.target.node_id in self._busy_target_ids
-        if is_target_busy and takeover.is_sending_waves(standby):
-            takeover.enter_phase("preparing")
-        if takeover.phase in ("preparing", "deferred"):
+        if owner is None or not is_prepared or takeover.is_speculative:
+            takeover.enter_phase("preparing", now)
+        elif not takeover.needs_hold:
+            is_target_busy = takeover.target.node_id in self._busy_target_ids
             needs_links = is_target_busy or self._holds_unprotected_commit(owner)
             is_deferred = needs_links and owner.slack_seconds > 0
-            takeover.enter_phase("deferred" if is_deferred else self._choose_method(standby, owner))
-        if takeover.phase in LIVE_PHASES:
-            is_job_held = self._checkpoints.get_captured_hold() is not None
-            takeover.follow_shadow(standby, owner.slack_seconds, is_job_held=is_job_held)
-            self._are_waves_too_slow |= takeover.are_waves_too_slow
-
-    def _choose_method(self, standby: InstanceReport, owner: Member) -> TakeoverPhase:
-        """Return the first phase of a standby that has finished its set-up."""
-        # An instance that has run in the job must load a piece to forget its cuts.
-        if standby.generation is not None:
-            return "copying"
-        if self._is_rehearsal_due and standby.group == REHEARSAL_GROUP:
-            return "shadowing"
-        method = self._environment.parameters.takeover_method
-        costs, log_share = self._costs.get_node_costs(owner), owner.measurements.log_share
-        is_link_busy = self._is_link_busy(standby.group, costs.transfer_seconds)
-        if self._are_waves_too_slow:
-            if method == "auto":
-                return "copying"
-        elif is_link_busy and may_defer_waves(method, costs, log_share, owner.slack_seconds):
-            return "deferred"
-        is_live = is_live_better(method, costs, log_share, owner.slack_seconds)
-        return "shadowing" if is_live else "copying"
+            takeover.enter_phase("deferred" if is_deferred else "copying", now)
 
     def _holds_unprotected_commit(self, member: Member) -> bool:
         """Return whether the member has a commit's bundle that waits for its first copy."""
         commit_ids = [commit.checkpoint_id for commit in self._log.list_cached_commits()]
         keys = (key for key, _ in member.state.bundles if key[0] in commit_ids)
         return any(map(self._inventory.lacks_safe_copy, keys))
-
-    def _is_link_busy(self, group: int, transfer_seconds: float) -> bool:
-        """Return whether the current attempt uses the group's link, and not only a slower one."""
-        attempt = self._checkpoints.attempt
-        if attempt is None or attempt.is_saved:
-            return False
-        holders = self._members.list_holders((attempt.checkpoint_id, group), None)
-        if attempt.captured_at is None or not any(member.is_safe for member in holders):
-            return True
-        return (
-            self._environment.now - attempt.captured_at < ATTEMPT_TRANSFER_COUNT * transfer_seconds
-        )
-
-    def _is_rehearsal(self, group: int) -> bool:
-        owner = self._map.get_owner(group)
-        is_staying = owner is not None and owner.is_safe
-        return self._is_rehearsal_due and group == REHEARSAL_GROUP and is_staying
 
     def _is_speculative(self, group: int) -> bool:
         """Return whether the group's standby is needed only if its suspected owner is lost."""

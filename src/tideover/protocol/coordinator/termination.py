@@ -1,9 +1,7 @@
 """How this run of the job ends."""
 
-from collections.abc import Callable
-
 from tideover.protocol.coordinator.log import Log
-from tideover.protocol.messages import DigestMismatch, NodeState
+from tideover.protocol.messages import NodeState
 from tideover.protocol.parameters import Parameters
 from tideover.protocol.records import JobFailure, Outcome
 
@@ -26,7 +24,6 @@ class Termination:
         self.is_stop_requested = log.tail.stop_request_index is not None
         self._parameters = parameters
         self._log = log
-        self._mismatches: dict[str, DigestMismatch] = {}  # By node id, also of lost nodes.
         self._accept_failure(log.tail.failure)
 
     def end_job(self, outcome: Outcome) -> None:
@@ -41,7 +38,7 @@ class Termination:
         if self.outcome is not None and self.outcome.state == "finished":
             self.outcome = None
 
-    def note_node_state(self, node_id: str, state: NodeState) -> None:
+    def note_node_state(self, state: NodeState) -> None:
         """Apply a member's report."""
         run_index = self._log.tail.run_index
         if state.is_stop_requested or state.stopped_run_index == run_index:
@@ -49,16 +46,6 @@ class Termination:
         if state.failure is not None and state.failure[0] == run_index:
             self._accept_failure(state.failure[1])
         self._accept_failure(state.error)
-        if state.digest_mismatch is None:
-            self._mismatches.pop(node_id, None)
-        else:
-            self._mismatches[node_id] = state.digest_mismatch
-
-    def check_mismatches(self, is_explainable: Callable[[DigestMismatch], bool]) -> None:
-        """Fail the job if a shadow's digest has differed, and no load is going to name the key."""
-        for mismatch in self._mismatches.values():
-            if self.outcome is not None or not is_explainable(mismatch):
-                self._accept_failure(JobFailure(mismatch.message, is_permanent=True))
 
     def record_decisions(self) -> None:
         """Append a failure or a stop request once the log is free, so it outlives all nodes."""

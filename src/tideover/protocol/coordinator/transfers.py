@@ -31,7 +31,7 @@ class Transfers:
     in the membership aborts none of them. Only a node that cannot reach the store is replaced.
 
     `FirstCopies` schedules the bundles that only departing nodes hold. Such a copy shares its
-    links only with bootstrap logs, and with uploads and loads if its source has the time.
+    links with uploads and loads only if its source has the time.
 
     Attributes:
         needed_ids: Nodes that an unfinished transfer or an unprotected bundle depends on.
@@ -127,9 +127,7 @@ class Transfers:
         for copy in self.exclusive_copies:
             self._withdraw_uploads(copy)
             self.fetches[copy.target_id] = {
-                key: order
-                for key, order in self.fetches[copy.target_id].items()
-                if key == copy.key or key[0] == self._map.header.launch_id
+                key: order for key, order in self.fetches[copy.target_id].items() if key == copy.key
             }
 
     def _withdraw_busy_sources(self, uploader_ids: set[str]) -> None:
@@ -137,8 +135,6 @@ class Transfers:
         sender_ids = {copy.source_id for copy in self._first_copies.copies.values()}
         for orders in self.fetches.values():
             for key, order in list(orders.items()):
-                if key[0] == self._map.header.launch_id:
-                    continue
                 sources = [
                     item for item in order.sources if not item or item.node_id not in sender_ids
                 ]
@@ -155,7 +151,7 @@ class Transfers:
                 key not in self._refused_keys
                 and first_copies.is_in_time(copy, includes_queue=key != copy.key)
             )
-            if key[0] == self._map.header.launch_id or not is_withdrawn:
+            if not is_withdrawn:
                 keys.append(key)
         if keys:
             self.uploads[copy.source_id] = keys
@@ -167,7 +163,7 @@ class Transfers:
             return
         self.needed_ids.update(member.node_id for member in holders)
         target = self._members.by_node.get(node_id)
-        if holders and target and target.is_safe and self._needs_first_copy(key):
+        if holders and target and target.is_safe and self._inventory.lacks_safe_copy(key):
             self._first_copies.add_request(Request(key, digest, holders, [node_id], is_load=True))
         elif (order := self._create_order(key, digest, holders)).sources:
             self.fetches[node_id][key] = order
@@ -211,12 +207,12 @@ class Transfers:
         if holders and (lacks_nodes or all(member.is_quarantined for member in holders)):
             self._upload_urgently(key, holders)
         # A warned node's link makes one copy at full rate, and that copy is the source of the next.
-        if targets and self._needs_first_copy(key):
+        if targets and self._inventory.lacks_safe_copy(key):
             if sources := self._list_sources(key, digest):
                 self._first_copies.add_request(Request(key, digest, sources, targets[::-1]))
             return
         for node_id in targets:
-            if key not in self.fetches[node_id] and key[0] != self._map.header.launch_id:
+            if key not in self.fetches[node_id]:
                 self._deferrable.add((node_id, key))
             self.fetch(node_id, key, digest)
 
@@ -299,7 +295,6 @@ class Transfers:
         self, task: str, key: BundleKey, holders: list[Member], orders: dict[str, list[BundleKey]]
     ) -> None:
         is_allowed = self._sole_upload_id in (None, key[0]) and not self._are_uploads_deferred
-        is_allowed |= key[0] == self._map.header.launch_id
         if (task, key) in self._workers or (task == "upload" and not is_allowed):
             return
         owner = self._map.get_owner(key[1])
@@ -341,9 +336,6 @@ class Transfers:
         # A load that is ordered a moment after the copy must not share the link for all its time.
         copy_seconds = self._environment.now - self._copy_started_at[key]
         return is_link_busy and copy_seconds < self._costs.highest.transfer_seconds / 2
-
-    def _needs_first_copy(self, key: BundleKey) -> bool:
-        return key[0] != self._map.header.launch_id and self._inventory.lacks_safe_copy(key)
 
     def _choose_targets(self, key: BundleKey, digest: str | None, count: int) -> list[str]:
         """Return the safe nodes that should hold the bundle, those that already do included."""

@@ -1,0 +1,116 @@
+"""Saves the processes, messages and files of one frozen group as a bundle."""
+
+import asyncio
+import contextlib
+import itertools
+
+from tideover.agent.cache.buffers import Buffer, CacheError
+from tideover.agent.cache.bundles import Bundle
+from tideover.agent.context import NodeContext
+from tideover.agent.files.service import FileService
+from tideover.agent.sandboxes.incarnation import Incarnation
+from tideover.agent.tasks import gather_all, run_in_thread
+from tideover.checkpoint.piece import PieceLabel, PieceWriter, compute_piece_bound
+from tideover.filesystem.references import FileReference
+from tideover.protocol import events, instructions
+from tideover.supervisor import messages
+
+
+class Capture:
+    """Releases a buffer only after its writer has answered or exited."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        request: instructions.Capture,
+        group: int,
+        incarnation: Incarnation,
+        files: FileService,
+    ) -> None:
+        self._context = context
+        self._request = request
+        self._group = group
+        self._incarnation = incarnation
+        self._files = files
+        self._rank_count = context.settings.parameters.group_size
+        self._buffers: dict[int, Buffer] = {}
+        self._byte_counts: dict[int, int] = {}
+        self._is_cancelled = False
+
+    def cancel(self) -> None:
+        """Send no further request, since the ranks thaw. The caller cancels the task of `run`."""
+        self._is_cancelled = True
+
+    async def run(self) -> Bundle:
+        """Return the bundle, which is not hashed yet."""
+        task = asyncio.create_task(self._write_pieces())
+        try:
+            await asyncio.shield(task)
+        except BaseException:
+            with contextlib.suppress(Exception):
+                await task
+            for buffer in self._buffers.values():
+                self._context.cache.pool.release(buffer)
+            raise
+        indices = sorted(self._buffers)
+        return Bundle(
+            (self._request.checkpoint_id, self._group),
+            [self._buffers[index] for index in indices],
+            [self._byte_counts[index] for index in indices],
+        )
+
+    async def _write_pieces(self) -> None:
+        if self._request.is_output:
+            writers = [
+                *map(self._write_empty_piece, range(self._rank_count)),
+                self._write_files(()),
+            ]
+        elif self._is_cancelled:
+            return
+        else:
+            sizes = await self._incarnation.call(messages.MeasurePieces(), messages.PiecesMeasured)
+            writers = [
+                self._write_images(sizes.byte_bounds),
+                self._write_files(sizes.file_references),
+            ]
+        await gather_all(writers)
+
+    async def _write_images(self, byte_bounds: tuple[int, ...]) -> None:
+        await gather_all(itertools.starmap(self._acquire_buffer, enumerate(byte_bounds)))
+        if self._is_cancelled:
+            return
+        descriptors = [self._buffers[index].descriptor for index in range(len(byte_bounds))]
+        request = messages.WritePieces(self._request.checkpoint_id, self._request.step)
+        reply = await self._incarnation.call(request, messages.PiecesWritten, descriptors)
+        self._byte_counts.update(enumerate(reply.byte_counts))
+        await gather_all(map(self._write_empty_piece, range(len(byte_bounds), self._rank_count)))
+
+    async def _write_empty_piece(self, index: int) -> None:
+        await self._acquire_buffer(index, compute_piece_bound())
+        writer = PieceWriter(
+            self._buffers[index].view, self._create_label(index), self._request.step
+        )
+        self._byte_counts[index] = writer.finish()
+
+    async def _write_files(self, references: tuple[FileReference, ...]) -> None:
+        index = self._rank_count
+        self._buffers[index], self._byte_counts[index] = await self._files.take_snapshot(
+            self._create_label(index), self._request.step, list(references)
+        )
+
+    def _create_label(self, index: int) -> PieceLabel:
+        return PieceLabel(self._context.job_id, self._request.checkpoint_id, self._group, index)
+
+    async def _acquire_buffer(self, index: int, byte_count: int) -> None:
+        context, user = self._context, (self._request.instance_id, index)
+        buffer = context.cache.pool.take_free(byte_count, user)
+        while buffer is None:
+            try:
+                buffer = await run_in_thread(context.cache.pool.acquire, byte_count, user)
+            except CacheError as error:
+                if self._is_cancelled:
+                    raise
+                key = (self._request.checkpoint_id, self._group)
+                context.submit(events.AllocationFailed(key, str(error)))
+                await asyncio.sleep(context.settings.parameters.heartbeat_seconds)
+        self._buffers[index] = buffer

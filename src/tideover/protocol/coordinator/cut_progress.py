@@ -1,0 +1,159 @@
+"""Takes the running cut through its phases, and decides how long it waits for a step boundary."""
+
+from dataclasses import dataclass
+
+from tideover.protocol.coordinator.checkpoint import Attempt, Checkpoints
+from tideover.protocol.coordinator.costs import Costs
+from tideover.protocol.coordinator.cut import CutState
+from tideover.protocol.coordinator.environment import Environment
+from tideover.protocol.coordinator.log import Log
+from tideover.protocol.coordinator.loss_bound import LossBound
+from tideover.protocol.coordinator.plan import RankMap
+from tideover.protocol.coordinator.takeovers import Takeovers
+from tideover.protocol.coordinator.termination import Termination
+from tideover.protocol.records import Outcome
+from tideover.protocol.steps import Stage, get_stage, get_step
+from tideover.protocol.takeover_policy import BOUNDARY_TIMEOUT_SECONDS, compute_boundary_wait
+from tideover.units import format_duration
+
+# The longest wait for a boundary, as a share of `max_loss_seconds` and of a warned node's slack.
+MAX_LOSS_SHARE = 0.1
+SLACK_SHARE = 0.25
+# A step of `job.run` gets this time even before any has been timed.
+MIN_DECLARED_STEP_SECONDS = 10.0
+# An urgent cut also allows for the messages that order it.
+MESSAGE_SECONDS = 0.1
+# After an obstacle the ranks run for a time that doubles between these bounds.
+MIN_BACKOFF_SECONDS = 0.005
+MAX_BACKOFF_SECONDS = 1.0
+# A longer try has waited for a suspended node, which is no fault of the program.
+MAX_COUNTED_TRY_SECONDS = 8.0
+
+
+@dataclass(eq=False)
+class CutProgress:
+    """A cut prefers a boundary. After a commit elsewhere, a standing cut waits for the next one."""
+
+    _environment: Environment
+    _log: Log
+    _costs: Costs
+    _map: RankMap
+    _checkpoints: Checkpoints
+    _takeovers: Takeovers
+    _termination: Termination
+    _loss_bound: LossBound
+    # The tries in a row that have had an obstacle, their duration, and the end of the last.
+    _obstacle_count: int = 0
+    _obstructed_seconds: float = 0.0
+    _obstructed_at: float = 0.0
+    # What the last standing cut followed, and the checkpoint that it became.
+    _followed_commit: object = None
+    _boundary_id: str | None = None
+    _stall: tuple[int, float] | None = None
+
+    def advance_attempt(self) -> None:
+        """Order the next phase of the attempt's cut, if the present one has ended."""
+        attempt, now = self._checkpoints.attempt, self._environment.now
+        if attempt is None or attempt.cut.label is not None:
+            return
+        cut = attempt.cut
+        cut.collect_reports(self._map.list_instances(), now)
+        if cut.phase == "approach" and (cut.has_arrived or self._is_boundary_overdue(attempt)):
+            cut.enter_phase("freeze", now)
+        elif cut.phase == "freeze" and cut.obstacle is not None:
+            self._back_off(attempt, cut.obstacle)
+        elif cut.phase == "freeze" and cut.is_drained and self._check_return(cut):
+            self._obstacle_count, self._obstructed_seconds = 0, 0.0
+            cut.begin_save(now, may_return=self._log.may_return())
+        elif cut.phase == "backoff":
+            seconds = MIN_BACKOFF_SECONDS * 2 ** min(self._obstacle_count, 16)
+            if now - cut.changed_at >= min(seconds, MAX_BACKOFF_SECONDS):
+                attempt.cut = self._checkpoints.create_cut()
+
+    def advance_standing_cut(self) -> None:
+        """Start one, give it up, or make it an attempt. There is no attempt and no append."""
+        checkpoints, newest = self._checkpoints, self._log.tail.newest_commit
+        if (cut := checkpoints.standing_cut) is not None:
+            cut.collect_reports(self._map.list_instances(), self._environment.now)
+            if cut.has_arrived:
+                self._boundary_id = checkpoints.start_attempt(is_hold=False).checkpoint_id
+            elif self._is_stalled(cut):
+                checkpoints.set_standing_cut(None)
+            return
+        if newest is None or newest.stage in ("return", "epilogue"):
+            return
+        is_entering = newest.stage == "collectives" and self._map.get_stage() > Stage.COLLECTIVES
+        is_due = not newest.is_boundary and newest.checkpoint_id != self._boundary_id
+        subject = (newest.checkpoint_id, self._map.header.generation)
+        if (is_due or (is_entering and newest.is_boundary)) and subject != self._followed_commit:
+            self._followed_commit, self._stall = subject, None
+            checkpoints.set_standing_cut(checkpoints.create_cut())
+
+    def _is_boundary_overdue(self, attempt: Attempt) -> bool:
+        now, costs = self._environment.now, self._costs.highest
+        waited_seconds = now - max(attempt.started_at, attempt.cut.changed_at)
+        if self._obstacle_count > 2 and self._obstacle_count % 2:
+            return True  # The obstacle may exist at every boundary.
+        if waited_seconds < compute_boundary_wait(costs) + MESSAGE_SECONDS:
+            return False
+        owners = self._takeovers.list_warned_owners()
+        is_late = any(waited_seconds > SLACK_SHARE * owner.slack_seconds for _, owner in owners)
+        if is_late or self._obstacle_count or self._loss_bound.is_waiting:
+            return True
+        samples = list(filter(None, self._map.list_samples()))
+        seconds = MAX_LOSS_SHARE * self._environment.parameters.max_loss_seconds
+        if any(sample.busy_ranks for sample in samples):
+            is_declared = self._map.get_stage() == Stage.STEPS
+            step_seconds = 2 * costs.longest_step_seconds if self._map.get_lowest_step() else 0.0
+            if step_seconds > seconds or self._log.may_return():
+                step_seconds, is_declared = 0.0, False
+            seconds = min(seconds, max(step_seconds, is_declared * MIN_DECLARED_STEP_SECONDS))
+        elif any(sample.blocked_calls for sample in samples):
+            seconds = 0.0  # They may need a message from a rank that waits at the limit.
+        return waited_seconds > BOUNDARY_TIMEOUT_SECONDS + seconds
+
+    def _is_stalled(self, cut: CutState) -> bool:
+        """Return whether ranks have waited at the limit while the others took no step."""
+        now, step = self._environment.now, self._map.get_lowest_step()
+        samples = list(filter(None, self._map.list_samples()))
+        if cut.phase != "approach" or not any(sample.is_at_limit for sample in samples):
+            self._stall = None
+            return False
+        if self._stall is None or self._stall[0] != step:
+            self._stall = step, now
+        parameters, seconds = self._environment.parameters, self._costs.highest.longest_step_seconds
+        if any(sample.busy_ranks for sample in samples):
+            seconds = max(2 * seconds, MIN_DECLARED_STEP_SECONDS)
+        elif any(sample.blocked_calls for sample in samples):
+            seconds = 0.0
+        else:
+            seconds = MAX_LOSS_SHARE * parameters.max_loss_seconds
+        return now - self._stall[1] > BOUNDARY_TIMEOUT_SECONDS + seconds
+
+    def _back_off(self, attempt: Attempt, obstacle: str) -> None:
+        now, parameters = self._environment.now, self._environment.parameters
+        if self._obstacle_count:
+            self._obstructed_seconds += min(now - self._obstructed_at, MAX_COUNTED_TRY_SECONDS)
+        self._obstacle_count, self._obstructed_at = self._obstacle_count + 1, now
+        attempt.cut = self._checkpoints.create_cut()
+        attempt.cut.enter_phase("backoff", now)
+        if self._obstructed_seconds > (timeout_seconds := parameters.max_loss_seconds / 2):
+            message = (
+                f"the program could not be saved for {format_duration(timeout_seconds)}, half of "
+                f"--max-loss. At the last try, in step {self._map.get_lowest_step()}: {obstacle}. "
+                "If that phase ends by itself, raise --max-loss"
+            )
+            self._termination.end_job(Outcome("failed", message))
+
+    def _check_return(self, cut: CutState) -> bool:
+        """Fail the job, and return False, if the ranks have left `job.run` at different steps."""
+        words = cut.list_boundary_words()
+        if len(words) < 2 or get_stage(words[0]) != Stage.RETURNED:
+            return True
+        message = (
+            "the ranks disagree on the last step; step_count and until must give the same answer "
+            f"on every rank: one ended at step {get_step(words[0])}, and another at step "
+            f"{get_step(words[-1])}"
+        )
+        self._termination.end_job(Outcome("failed", message))
+        return False
