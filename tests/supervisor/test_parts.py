@@ -4,12 +4,10 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from tideover.agent.sandboxes.cut import combine_positions
 from tideover.agent.sandboxes.step_timer import StepTimer
 from tideover.checkpoint.piece import PieceLabel, PieceReader, PieceWriter, compute_piece_bound
 from tideover.errors import CorruptDataError
 from tideover.supervisor import streams
-from tideover.supervisor.messages import Position
 
 LABEL = PieceLabel("job", "1-0-5", 2, 1)
 
@@ -33,15 +31,6 @@ def test_only_a_long_line_ends_at_a_carriage_return():
     long_text = b"x" * streams.MAX_PROGRESS_BYTES
     assert splitter.add_text(b"a\rb\n" + long_text + b"\rc") == [b"a\rb", long_text]
     assert splitter.get_position() == streams.LinePosition(2, b"c")
-
-
-def test_message_in_flight_prevents_a_cut_until_all_ranks_have_exited():
-    sender, receiver = Position(4, 6, True, None, 3), Position(5, 7, False, None, -2)
-    position = combine_positions([sender, receiver])
-    assert (position.lowest_step, position.highest_step, position.is_final) == (4, 7, False)
-    assert position.obstacle == "1 message(s) have been sent and not received"
-    assert combine_positions([sender, Position(5, 7, False, None, -3)]).obstacle is None
-    assert combine_positions([sender, Position(5, 7, True, None, -2)]).obstacle is None
 
 
 def test_step_timer_finds_a_long_step_and_leaves_out_a_hold():

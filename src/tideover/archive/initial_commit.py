@@ -98,6 +98,8 @@ def write_initial_commit(
         step=step,
         level="store",
         is_final=False,
+        is_boundary=False,
+        stage="collectives",
         digests=tuple(
             compute_bundle_digest((checkpoint_id, group), entries)
             for group, entries in enumerate(indexes)
