@@ -24,7 +24,7 @@ def test_agents_survive_a_reclaim_and_a_loss(job, store_kind):
 
     status = gated.wait_for_progress(job)
     printer, source = find_agent(gated.find_node(status, 0)), gated.find_node(status, 1)
-    gated.reclaim(job, source)
+    gated.reclaim_and_check_survivors(job, status, source)
     assert find_agent(source).wait() == 75
     assert f"{source.id} exits: the node has a reclaim notice" in find_agent(source).stderr
     agents.append(job.start_agent(*options, *ARGUMENTS))
@@ -36,7 +36,6 @@ def test_agents_survive_a_reclaim_and_a_loss(job, store_kind):
     assert sorted(agent.wait() for agent in agents) == [-9, 0, 0, 75]
     job.check_history()
     gated.assert_stencil_result(job, 2, printer.stdout)
-    assert [gated.count_processes(job, rank) for rank in range(2)] == [1, 3]
 
 
 def test_agent_with_a_wrong_token_or_program_is_refused(job):

@@ -91,8 +91,8 @@ def test_status_and_refusals_do_not_disturb_a_running_job(job):
 
 
 def assert_no_temporary_file(job):
-    lock_directory = job.directory / "tmp" / f"tideover-{os.geteuid()}"
-    assert set((job.directory / "tmp").rglob("*")) <= {lock_directory}
+    lock_directory = job.root / "tmp" / f"tideover-{os.geteuid()}"
+    assert set((job.root / "tmp").rglob("*")) <= {lock_directory}
 
 
 def list_used_paths(processes):
@@ -114,8 +114,7 @@ def interrupt_and_assert_clean_exit(job, interrupt):
     # Shared memory has no name, so it ends with the processes.
     pids = [process.pid for process in processes]
     wait_until(lambda: not any(map(is_running, pids)), "the end of every process")
-    # Concurrent --exec jobs have node directories there.
-    assert all(path.match("tideover-node*") for path in Path("/dev/shm").glob("*tideover*"))
+    assert not list(Path("/dev/shm").glob("*tideover*"))
     assert_no_temporary_file(job)
     assert "Traceback" not in job.launcher.stderr
 
@@ -140,8 +139,8 @@ def test_ctrl_c_saves_and_stops_and_the_job_resumes(job):
 
 def test_second_ctrl_c_stops_a_job_that_cannot_save(job):
     gated.start_gated(job, 2, 1, *gated.GATED_STENCIL)
-    gated.wait_for_progress(job, is_committed=False)
-    os.kill(gated.read_trace(job, 1)[-1][0], signal.SIGSTOP)
+    status = gated.wait_for_progress(job, is_committed=False)
+    gated.list_rank_processes(job, gated.find_node(status, 1))[0].parent().suspend()
 
     def press_twice():
         press_ctrl_c(job)

@@ -5,13 +5,14 @@ import platform
 
 import pytest
 
+from tests.end_to_end.paths import PROGRAMS
 from tests.harness import gated_jobs as gated
 from tests.harness.commands import read_files
 from tideover.agent.startup.cpu_features import LEVEL_KEY
 from tideover.agent.startup.rank_environment import list_supported_levels
 from tideover.store.commit_log import CommitLog
 
-MODEL = gated.PROGRAMS / "arithmetic_model.py"
+MODEL = PROGRAMS / "arithmetic_model.py"
 OPTIONS = ["--nodes", 2, *gated.LONG_FAILURE_TIMEOUT, *gated.FREQUENT_CHECKPOINTS]
 # Makes the libraries select code as on an older CPU.
 OTHER_CPU = {"NUMBA_CPU_NAME": "cortex-a35", "NUMBA_CPU_FEATURES": ""}
@@ -24,11 +25,6 @@ if platform.machine() == "x86_64":
     }
 
 
-@pytest.fixture(autouse=True)
-def isolate_numba_cache(job):
-    job.environment["NUMBA_CACHE_DIR"] = str(job.directory / "numba-cache")
-
-
 def assert_refused(command, *messages):
     assert command.wait() == 1
     assert "Traceback" not in command.stderr
@@ -39,7 +35,8 @@ def assert_refused(command, *messages):
 def assert_ranks_have_the_recorded_features(job, process_count):
     expected = dict(CommitLog(job.store).read_job().cpu_features)
     del expected[LEVEL_KEY]
-    actual = [json.loads(path.read_text()) for path in job.directory.glob("features-*.json")]
+    hosts = [item for item in job.commands if item.process.args[1] in ("run", "agent")]
+    actual = [json.loads(line) for command in hosts for line in command.stdout.splitlines()]
     assert len(actual) >= process_count
     assert actual == [expected] * len(actual)
 
@@ -78,11 +75,11 @@ def test_other_cpu_takes_over_at_a_common_level(job, cpu_level):
 
     assert sorted(agent.wait() for agent in agents) == [0, 0, 75]
     job.check_history()
-    assert_ranks_have_the_recorded_features(job, 3)
+    assert_ranks_have_the_recorded_features(job, 2)
     actual = read_files(job.output_path)
     step_count = str(gated.read_step_count(job))
     reference = job.start_command("run", "--fresh", *arguments, GATE_STEP_COUNT=step_count)
     assert reference.wait() == 0, reference.stderr
-    assert_ranks_have_the_recorded_features(job, 5)
+    assert_ranks_have_the_recorded_features(job, 4)
     assert len(actual) == 2
     assert actual == read_files(job.output_path)

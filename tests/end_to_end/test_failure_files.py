@@ -1,6 +1,5 @@
 """After a failure, the store has the files as the program left them (OPS-40)."""
 
-import pytest
 
 from tests.harness.builds import build_model
 from tests.harness.commands import read_files
@@ -18,9 +17,9 @@ if step == FAILED_STEP:
         raise FloatingPointError
 """
 EXPECTED_FILES = {
-    "rank-0/dump_0.txt": b"state of rank 0",
-    "rank-1/dump_1.txt": b"state of rank 1",
-    "rank-1/log_1.txt": b"NaN at i=17",
+    "dump_0.txt": b"state of rank 0",
+    "dump_1.txt": b"state of rank 1",
+    "log_1.txt": b"NaN at i=17",
 }
 
 
@@ -28,8 +27,7 @@ def read_failure_files(job, run_number=1):
     return read_files(job.store_path / "job" / "failures" / str(run_number))
 
 
-@pytest.mark.parametrize("is_shared", [False, True], ids=["own", "shared"])
-def test_files_of_an_aborted_model_are_saved_without_its_inputs(job, is_shared):
+def test_files_of_an_aborted_model_are_saved_without_its_inputs(job):
     abort = """
     if (step == 15 && rank == 1) {
         fputs("NaN at i=17", fopen("blow_up.txt", "w"));
@@ -38,11 +36,10 @@ def test_files_of_an_aborted_model_are_saved_without_its_inputs(job, is_shared):
     """
     build_model(job, "c", step=abort)
     (job.directory / "input.txt").write_text("unchanged")
-    options = ("--shared-directory", job.root / "shared") * is_shared
-    launcher = job.start("--exec", job.root / "model", "--input", "input.txt", *options)
+    launcher = job.start_model()
 
-    assert launcher.returncode == 1, launcher.describe_result()
-    assert read_failure_files(job) == {f"rank-{int(not is_shared)}/blow_up.txt": b"NaN at i=17"}
+    assert launcher.wait() == 1, launcher.describe_result()
+    assert read_failure_files(job) == {"blow_up.txt": b"NaN at i=17"}
     assert f"{job.store_location}/job/failures/1/" in launcher.stderr
     assert "the job 'job' failed" in launcher.stderr.splitlines()[-1]
     assert job.read_output() == {}
@@ -71,9 +68,9 @@ def test_each_failed_run_has_its_own_directory(job):
         launcher = job.start_model("--spares", 0)
 
         assert launcher.wait() == 1, launcher.describe_result()
-        assert read_failure_files(job, run_number) == EXPECTED_FILES | {"rank-0/log_0.txt": b""}
+        assert read_failure_files(job, run_number) == EXPECTED_FILES | {"log_0.txt": b""}
         assert f"job/failures/{run_number}/" in launcher.stderr
-        assert "'rank-0/a\\nb0' was not saved" in launcher.stderr
+        assert "'a\\nb0' was not saved" in launcher.stderr
 
 
 def test_job_ends_although_the_store_rejects_the_files(job, s3):

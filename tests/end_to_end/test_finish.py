@@ -1,10 +1,10 @@
 """The output does not wait for the final flush, which would take half an hour at this rate."""
 
-from tests.harness import gated_jobs as gated
+from tests.end_to_end.paths import PROGRAMS
 from tests.harness.commands import read_files, wait_until
 from tideover.protocol import history
 
-ARGUMENTS = ("--nodes", 2, "--flush-bandwidth", "20kB/s", gated.PROGRAMS / "large_state_model.py")
+ARGUMENTS = ("--nodes", 2, "--flush-bandwidth", "20kB/s", PROGRAMS / "large_state_model.py")
 EXPECTED_FILES = {"result-0.txt": b"done", "result-1.txt": b"done"}
 
 

@@ -4,10 +4,11 @@ import urllib.request
 
 from prometheus_client.parser import text_string_to_metric_families
 
+from tests.end_to_end.paths import PROGRAMS
 from tests.harness import gated_jobs as gated
 from tests.harness.commands import TIMEOUT_SECONDS, read_files, wait_until
 
-PROGRAM = gated.PROGRAMS / "printing_model.py"
+PROGRAM = PROGRAMS / "printing_model.py"
 
 
 def select_lines(text, label):
@@ -61,9 +62,7 @@ def test_local_cluster_has_logs_and_metrics_through_a_rollback_and_is_cleaned(jo
 
 
 def test_lines_of_a_lost_agent_stay_in_the_store(job):
-    # A rehearsal of a live takeover would be a further checkpoint.
-    arguments = ["--takeover", "copy", *gated.LONG_FAILURE_TIMEOUT, *gated.RARE_CHECKPOINTS]
-    arguments.append(PROGRAM)
+    arguments = [*gated.LONG_FAILURE_TIMEOUT, *gated.RARE_CHECKPOINTS, PROGRAM]
     agents = [job.start_agent(*arguments) for _ in range(3)]
     lost = gated.find_node(gated.wait_for_progress(job, is_committed=False), 1)
     step = int(job.run_command("checkpoint").split()[4])

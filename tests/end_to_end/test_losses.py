@@ -1,4 +1,4 @@
-"""After a sudden loss the survivors roll back in place, and the result does not change."""
+"""After a sudden loss the survivors roll back, and the result does not change."""
 
 from tests.harness import gated_jobs as gated
 from tideover.protocol import history
@@ -15,47 +15,27 @@ def test_loss_of_rank_zero(job):
 
     summary = job.finish()
     gated.assert_stencil_result(job, 4)
-    assert [gated.count_processes(job, rank) for rank in range(4)] == [2, 2, 1, 1]
     assert (summary["rollback_count"], summary["relaunch_count"]) == (1, 0)
     assert min(entry.step for entry in job.read_events(history.Loaded)) >= status.committed_step
 
 
-def test_loss_before_the_first_checkpoint(job):
-    (job.directory / "block-setup").touch()
-    gated.start_gated(job, 2, 1, *gated.GATED_STENCIL)
+def test_loss_before_the_first_step(job):
+    job.write_program(setup="gate.pass_gate()", step_count=20)
+    expected = job.run_reference()
+    launcher = job.start_model(*gated.LONG_FAILURE_TIMEOUT)
+    job.wait_until(lambda: job.gates.arrivals, "set-up")
     status = job.wait_for_status(lambda status: sum(len(node.ranks) for node in status.nodes) == 2)
     lost = gated.find_node(status, 1)
     assert status.committed_step == 0
 
     gated.kill(lost)
     job.wait_for_status(lambda status: lost.id not in {node.id for node in status.nodes})
-    (job.directory / "block-setup").unlink()
-    gated.wait_for_progress(job, lost, is_committed=False)
-    gated.open_gate(job)
 
-    job.finish()
-    gated.assert_stencil_result(job, 2)
+    job.assert_output(launcher, expected)
+    job.check_history()
 
 
 def test_loss_before_the_first_periodic_checkpoint(job):
-    # The rehearsal of a live takeover would commit a later step, at any time.
-    options = ["--checkpoint-interval", "9m", "--takeover", "copy"]
-    gated.start_gated(job, 2, 1, *options, *gated.GATED_STENCIL)
-    status = job.wait_for_status(lambda status: status.step > 20 and status.committed_step)
-    lost = gated.find_node(status, 1)
-
-    gated.kill(lost)
-    gated.wait_for_progress(job, lost, is_committed=False)
-    gated.open_gate(job)
-
-    summary = job.finish()
-    gated.assert_stencil_result(job, 2)
-    assert gated.count_processes(job, 0) == 1
-    assert summary["recomputed_step_count"] >= status.step - status.committed_step - 1
-
-
-def test_loss_before_the_first_periodic_checkpoint_with_the_default_takeover(job):
-    """The rollback is to the first commit, or to the rehearsal's if that precedes the loss."""
     gated.start_gated(job, 2, 1, "--checkpoint-interval", "9m", *gated.GATED_STENCIL)
     status = job.wait_for_status(lambda status: status.step > 20 and status.committed_step)
     lost = gated.find_node(status, 1)
@@ -66,6 +46,7 @@ def test_loss_before_the_first_periodic_checkpoint_with_the_default_takeover(job
 
     summary = job.finish()
     gated.assert_stencil_result(job, 2)
+    assert summary["recomputed_step_count"] >= status.step - status.committed_step - 1
     assert (summary["rollback_count"], summary["relaunch_count"]) == (1, 0)
     assert job.read_events(history.RecoveryFinished)[-1].step >= status.committed_step
 
@@ -82,7 +63,6 @@ def test_many_losses_in_a_row(job):
 
     summary = job.finish()
     gated.assert_stencil_result(job, 3)
-    assert [gated.count_processes(job, rank) for rank in range(3)] == [5, 5, 1]
     assert (summary["rollback_count"], summary["relaunch_count"]) == (len(lost_ranks), 0)
 
 

@@ -2,19 +2,16 @@
 
 import os
 
+from tests.end_to_end.paths import PROGRAMS
 from tests.harness import gated_jobs as gated
-from tests.harness.commands import wait_until
-from tideover.protocol import history
 
-PROGRAM = [gated.PROGRAMS / "mpi_model.py", os.environ.get("GENERATED_PROGRAM_SEED", "1")]
+PROGRAM = [PROGRAMS / "mpi_model.py", os.environ.get("GENERATED_PROGRAM_SEED", "1")]
 RANK_COUNT = 4
 CACHED_STEP = 20  # The program has filled its cache and used it again.
 
 
 def test_takeovers_and_rollbacks_need_no_relaunch(job):
-    gated.start_gated(job, 2, 2, "--takeover", "live", *gated.FREQUENT_CHECKPOINTS, *PROGRAM)
-    # A wave between the cache's creation and its second use ends the rehearsal with a copy.
-    wait_until(lambda: job.read_events(history.InstanceEnded), "the end of the rehearsal")
+    gated.start_gated(job, 2, 2, *gated.FREQUENT_CHECKPOINTS, *PROGRAM)
     status = gated.wait_for_commit(job, CACHED_STEP)
     # Rank 0 scattered the field. After the loss, no process that filled the cache is left.
     status = gated.reclaim(job, gated.find_node(status, 0))
@@ -25,12 +22,12 @@ def test_takeovers_and_rollbacks_need_no_relaunch(job):
     gated.wait_for_commit(job, status.step)
 
     summary = gated.finish_and_compare(job, RANK_COUNT, *PROGRAM)
-    assert job.list_takeover_methods() == ["live"] * 2
+    assert summary["takeover_count"] == 2
     assert (summary["rollback_count"], summary["relaunch_count"]) == (1, 0)
 
 
-def test_rollback_to_a_step_before_the_cache_relaunches_the_ranks(job):
-    gated.start_gated(job, 2, 2, "--takeover", "copy", "--checkpoint-interval", "3m", *PROGRAM)
+def test_rollback_to_a_step_before_the_cache(job):
+    gated.start_gated(job, 2, 2, "--checkpoint-interval", "3m", *PROGRAM)
     gated.wait_for_commit(job, 0)
     status = job.wait_for_status(lambda status: status.step > CACHED_STEP)
     assert status.committed_step < 12
@@ -39,5 +36,4 @@ def test_rollback_to_a_step_before_the_cache_relaunches_the_ranks(job):
     gated.reclaim(job, gated.find_node(status, 0))
 
     summary = gated.finish_and_compare(job, RANK_COUNT, *PROGRAM)
-    assert (summary["takeover_count"], summary["relaunch_count"]) == (1, 1)
-    assert "is kept outside the state" in job.launcher.stderr
+    assert (summary["takeover_count"], summary["relaunch_count"]) == (1, 0)

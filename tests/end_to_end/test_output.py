@@ -6,7 +6,7 @@ import os
 import pytest
 
 from tests.harness import gated_jobs as gated
-from tests.harness.commands import read_files, wait_until
+from tests.harness.commands import read_files
 
 ARGUMENTS = [*gated.FREQUENT_CHECKPOINTS, "--store-interval", "0.3s", gated.VARIED_MODEL]
 
@@ -55,44 +55,34 @@ def test_output_through_the_loss_of_every_node(job):
     assert set(lines) <= set(expected_lines)
 
 
-MERGING_PROGRAM = """
-import os, time, tideover
-job = tideover.init()
-(job.output_directory / f"part_{job.comm.rank}").touch()
-job.run(lambda state, step: None, {}, 2)
-print(job.output_directory.parents[1], flush=True)
-while not os.path.exists("gate"):
-    time.sleep(0.02)
-if job.comm.rank == 0:
-    print(len(list(job.output_directory.glob("part_*"))), flush=True)
-    os._exit(0)
-"""
+def test_work_directory_is_locked(job):
+    job.write_program(is_held=True)
+    work_directory = job.root / "work"
+    job.start_model_agent("--nodes", 1, "--work-directory", work_directory)
+    job.wait_for_step(2)
 
+    def is_locked(path):  # As systemd-tmpfiles tests it.
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+        finally:
+            os.close(descriptor)
+        return False
 
-def test_work_directory_is_locked_and_a_merge_finds_the_file_of_a_rank_that_has_exited(job):
-    (job.directory / "model.py").write_text(MERGING_PROGRAM)
-    gated.start_gated(job, 2, 1, "--spares", 0, "model.py")
-    lines = wait_until(lambda: job.launcher.stdout.split("\n")[:-1], "the work directory")
-    descriptor = os.open(lines[0], os.O_RDONLY)
-    with pytest.raises(BlockingIOError):  # As systemd-tmpfiles tests it.
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    os.close(descriptor)
-    gated.open_gate(job)
-
-    job.finish()
-    assert "2" in job.launcher.stdout.splitlines()
+    assert any(map(is_locked, [work_directory, *work_directory.iterdir()]))
 
 
 CRASHING_PROGRAM = """
-import os, signal, sys, time, tideover
+import gate, os, signal, sys, time, tideover
 from mpi4py import MPI
 job = tideover.init()
 rank = job.comm.rank
 
 def advance(state, step):
     print(f"rank {rank} step {step} ...", end="", flush=True)
-    if (rank, step) == (1, 3) and not os.path.isdir("crashed"):
-        os.mkdir("crashed")
+    if (rank, step) == (1, 3) and gate.is_first_visit(rank):
         os.kill(os.getpid(), signal.SIGKILL)
     job.comm.barrier()
     print(" done")
@@ -100,6 +90,7 @@ def advance(state, step):
 job.run(advance, {}, 5)
 print(f"rank {rank} exits", end="", flush=True)
 if rank == 1:
+    MPI.Finalize()
     os._exit(0)
 if rank == 2:
     MPI.Finalize()

@@ -5,24 +5,26 @@ import signal
 
 import pytest
 
+from tests.end_to_end.paths import PROGRAMS
 from tests.harness import gated_jobs as gated
 from tests.harness.commands import wait_until
 from tests.harness.driver import JOB_NAME, TOKEN
 from tests.store import servers
 from tests.store.minio import BUCKET, run_minio
+from tideover.store.location import open_store
 
-PROGRAM = gated.PROGRAMS / "large_model.py"
+PROGRAM = PROGRAMS / "large_model.py"
 
 
 @pytest.fixture
-def minio(job, tmp_path, monkeypatch):
+def minio(job, monkeypatch):
     """Put the job's store on a server of its own, which a test may suspend."""
-    with run_minio(tmp_path / "minio") as server:
+    with run_minio(job.root / "minio") as server:
         server.set_variables(monkeypatch)
         inherited = {key: value for key, value in job.environment.items() if key[:4] != "AWS_"}
         job.environment = inherited | server.variables
         # The lock of a launcher is named after the URL, and other tests run at the same time.
-        job.store_path = f"s3://{BUCKET}/runs-{server.process.pid}"
+        job.store_location = f"s3://{BUCKET}/runs-{server.process.pid}"
         yield server
 
 
@@ -33,16 +35,16 @@ def test_job_on_s3_survives_an_outage_a_reclaim_and_the_loss_of_every_node(job, 
     source = gated.find_node(status, 1)
     minio.process.send_signal(signal.SIGSTOP)
     os.kill(source.pid, signal.SIGTERM)
-    wait_until(lambda: gated.count_processes(job, 1) == 2, "the takeover")
+    wait_until(lambda: "took over" in job.launcher.stderr, "the takeover")
     minio.process.send_signal(signal.SIGCONT)
-    step = gated.read_trace(job, 1)[-1][1]
+    step = gated.read_trace(job, 1)[-1]
     job.wait_for_status(lambda status: status.store_step > step, "a flush after the outage")
     job.launcher.kill()
 
     gated.open_gate(job)
     assert gated.start_gated(job, 2, 1, *arguments).wait() == 0, job.launcher.stderr
 
-    store = job.store
+    store = open_store(job.store_location, JOB_NAME)
     objects = {key: store.get(key) for key in store.list_keys("")}
     expected_files, _ = gated.run_unprotected(job, 2, PROGRAM)
     assert gated.read_step_count(job) > step  # A restart from step 0 would end at step 2.

@@ -4,17 +4,12 @@ import signal
 
 import pytest
 
-from tests.compiled.slow_models import build_gated_model, start_gated_job
-from tests.harness.commands import list_process_tree, poll_until, require_precondition, send_signal
+from tests.harness.builds import build_model
+from tests.harness.commands import poll_until, send_signal
 from tests.harness.model import WAIT_FOR_GATE
 from tests.harness.operations import list_store_steps, read_messages
 
 OPTIONS = ("--checkpoint-interval", "5m")
-
-
-def wait_for_step(job, step):
-    status = job.wait_for_step(step, get_status=job.query_coordinator)
-    return require_precondition(status, f"the job reaches step {step}")["step"]
 
 
 def write_gated_program(job):
@@ -29,9 +24,9 @@ def write_gated_program(job):
 def test_launcher_saves_and_stops(job, signal_number, reaches_all):
     expected = write_gated_program(job)
     launcher = job.start_model(*OPTIONS, "--store-bandwidth", "1GB/s")
-    step = wait_for_step(job, 31)
+    step = job.wait_for_step(31).step
 
-    send_signal(list_process_tree(launcher.process)[: None if reaches_all else 1], signal_number)
+    send_signal(launcher.list_processes()[: None if reaches_all else 1], signal_number)
 
     assert launcher.wait() == 130, launcher.describe_result()
     assert max(list_store_steps(job)) >= step
@@ -40,26 +35,26 @@ def test_launcher_saves_and_stops(job, signal_number, reaches_all):
 
 
 def test_launcher_saves_a_compiled_model_after_a_signal_to_all_processes(job):
-    expected = build_gated_model(job)
-    launcher = start_gated_job(job, *OPTIONS)
-    step = wait_for_step(job, 20)
+    build_model(job, "c", 40, end="pass_gate();")
+    expected = job.run_reference()
+    launcher = job.start_model(*OPTIONS)
+    step = job.wait_for_step(20).step
 
-    send_signal(list_process_tree(launcher.process), signal.SIGUSR1)
+    send_signal(launcher.list_processes(), signal.SIGUSR1)
 
     assert launcher.wait() == 130, launcher.describe_result()
     assert max(list_store_steps(job)) >= step
-    (job.root / "gate").unlink()
-    job.assert_output(job.start("--exec", job.root / "model"), expected)
+    job.assert_output(job.start_model(), expected)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGUSR1, signal.SIGUSR2])
 def test_agents_save_to_the_store(job, signal_number):
     write_gated_program(job)
     agents = [job.start_model_agent(*OPTIONS, "--notice", "60s") for _ in range(2)]
-    step = wait_for_step(job, 31)
+    step = job.wait_for_step(31).step
 
     for agent in agents:
-        send_signal(list_process_tree(agent.process), signal_number)
+        send_signal(agent.list_processes(), signal_number)
 
     def is_saved():
         return max(list_store_steps(job), default=0) >= step

@@ -4,6 +4,7 @@ import json
 import os
 import re
 import signal
+import threading
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -11,109 +12,98 @@ from pathlib import Path
 import psutil
 import pytest
 
+from tests.harness import gated_jobs as gated
 from tests.harness.commands import (
     PYTHON,
     TIMEOUT_SECONDS,
+    list_process_tree,
     poll_until,
     read_files,
     require_precondition,
     send_signal,
+    wait_until,
 )
-
-UNBOUNDED_STEP_COUNT = 10**7
+from tests.harness.model import UNBOUNDED_STEP_COUNT
 
 
 def test_three_simultaneous_rank_crashes_do_not_fail_job(job):
-    job.write_program(step_count=120)
-    expected = job.run_reference(rank_count=4)
     job.write_program(
-        setup="""
-        import signal
-        executed_steps = []
-        """,
         step="""
-        # A replacement skips the steps before its checkpoint, so each rank crashes only once.
-        if comm.rank in (1, 2, 3) and executed_steps == list(range(80)):
-            os.kill(os.getpid(), signal.SIGKILL)
-        executed_steps.append(step)
+        if step == 80 and comm.rank in (1, 2, 3) and gate.is_first_visit(comm.rank):
+            os.kill(os.getpid(), 9)
         """,
         step_count=120,
     )
+    expected = job.run_reference(rank_count=4)
     launcher = job.start_model("--nodes", 4, "--checkpoint-interval", "500ms")
     job.assert_output(launcher, expected)
-    job.require_interruption()
+    assert job.read_summary()["interruptions"]
 
 
-def test_suspended_fork_server_on_spare_does_not_stall_job(job):
-    """The spare's agent answers, but all its descendants are suspended.
+def test_suspended_sandbox_on_spare_does_not_stall_job(job):
+    """The spare's agent answers, but each of its descendants is suspended.
 
     The launcher starts a healthy spare at the notice, and the job must continue with that one.
     """
     job.write_program(step_count=UNBOUNDED_STEP_COUNT)
-    launcher = job.start_model("--notice", "6s", "--failure-timeout", "3s")
+    job.start_model("--notice", "6s", "--failure-timeout", "3s")
     status = job.wait_for_step(100)
-    spare = next(node for node in status.nodes if not node.ranks)
-    descendants = require_precondition(job.list_node_processes(spare)[1:], "a fork server")
-    send_signal(descendants, signal.SIGSTOP)
-    warned_id = next(node.id for node in status.nodes if 0 in node.ranks)
-    job.reclaim_node(status)
+    spare = job.list_node_processes(next(node for node in status.nodes if not node.ranks))[0]
+    warned_id = gated.find_node(status, 0).id
+    suspended, has_resumed = set(), threading.Event()
 
-    def has_resumed(status):
+    def suspend_descendants():
+        while not has_resumed.wait(0.02):
+            suspended.update(processes := list_process_tree(spare)[1:])
+            send_signal(processes, signal.SIGSTOP)
+
+    def is_running_elsewhere(status):
         hosts = [node.id for node in status.nodes if node.ranks]
         return status.state == "running" and hosts and warned_id not in hosts
 
-    status = job.wait_for_status(has_resumed, 0.8 * TIMEOUT_SECONDS)
-    assert status, f"the job is stalled: {job.read_status()}; {launcher.describe_result()}"
-    assert job.wait_for_step(status.step + 20), launcher.describe_result()
+    threading.Thread(target=suspend_descendants).start()
+    try:
+        job.reclaim_node(status)
+        status = job.wait_for_status(is_running_elsewhere, "the takeover", timeout_seconds=96)
+        job.wait_for_step(status.step + 20)
+    finally:
+        has_resumed.set()
+    require_precondition(suspended, "the spare starts a sandbox")
 
 
-def describe_job(job):
-    status = job.read_status()
-    nodes = [(node.id, node.ranks, node.incoming_ranks) for node in status.nodes]
-    return f"state={status.get('state')}, (id, ranks, incoming_ranks)={nodes}"
-
-
-def has_seccomp_listener(process):
-    with suppress(OSError):
-        targets = map(os.readlink, Path(f"/proc/{process.pid}/fd").iterdir())
-        return "anon_inode:seccomp notify" in targets
-    return False
-
-
-def test_killed_file_monitor_does_not_fail_job(job):
-    """The monitor dies while a rank waits in open(), and the fork server is scheduled late."""
+@pytest.mark.parametrize("role", ["file_server", "supervisor"])
+def test_killed_helper_does_not_fail_job(job, role):
+    """The helper dies while a rank waits for it, and the keeper is scheduled late."""
     (job.directory / "forcing.txt").write_text("1")
     job.write_program(
         step="""
-        with open("forcing.txt") as forcing:
+        with open("forcing.txt") as forcing, open(f"log_{comm.rank}", "a") as log:
             state["u"] += float(forcing.read())
+            print(step, file=log)
         """,
         step_count=UNBOUNDED_STEP_COUNT,
     )
     # Unlike a launcher's nodes, agents share a scheduling group with the busy loops below.
-    agents = [job.start_model_agent("--checkpoint-interval", "500ms") for _ in range(3)]
+    for _ in range(3):
+        job.start_model_agent("--checkpoint-interval", "500ms")
     status = job.wait_for_step(20)
-    node = next(node for node in status.nodes if 0 in node.ranks)
-    monitors = list(filter(has_seccomp_listener, job.list_node_processes(node)))
-    if not monitors:
-        pytest.skip("no process of the node has a seccomp listener")
-    monitor, core = monitors[0], max(os.sched_getaffinity(0))
-    fork_servers = monitor.children()
+    supervisor = gated.list_rank_processes(job, gated.find_node(status, 0))[0].parent()
+    keeper, core = supervisor.parent(), max(os.sched_getaffinity(0))
+    (file_server,) = set(keeper.children()) - {supervisor}
+    helper = file_server if role == "file_server" else supervisor
     busy_loop = "import time\nend = time.time() + 3\nwhile time.time() < end: pass"
     for _ in range(4):
         os.sched_setaffinity(job.start_process(PYTHON, "-c", busy_loop).pid, {core})
-    for process in fork_servers:
-        os.sched_setaffinity(process.pid, {core})
-        os.sched_setscheduler(process.pid, os.SCHED_IDLE, os.sched_param(0))
-    monitor.suspend()
-    # Each wake-up uses some of the fork server's CPU share, which delays its next time slice.
+    os.sched_setaffinity(keeper.pid, {core})
+    os.sched_setscheduler(keeper.pid, os.SCHED_IDLE, os.sched_param(0))
+    helper.suspend()
+    # Each wake-up uses some of the keeper's CPU share, which delays its next time slice.
     for _ in range(100):
-        send_signal(fork_servers, signal.SIGSTOP)
-        send_signal(fork_servers, signal.SIGCONT)
+        send_signal([keeper], signal.SIGSTOP)
+        send_signal([keeper], signal.SIGCONT)
         time.sleep(0.005)
-    monitor.kill()
-    survivor = next(agent for agent in agents if agent.pid != node.pid)
-    assert job.wait_for_step(status.step + 150), survivor.describe_result()
+    send_signal([helper], signal.SIGKILL)
+    job.wait_for_step(status.step + 150)
 
 
 def test_packed_ranks_move_back_to_node_that_returns_from_partition(job):
@@ -130,14 +120,11 @@ def test_packed_ranks_move_back_to_node_that_returns_from_partition(job):
     def get_rank_counts(status):
         return sorted(len(node.ranks) for node in status.nodes)
 
-    is_packed = job.wait_for_status(lambda status: get_rank_counts(status) == [1, 2])
-    require_precondition(is_packed, "two ranks share a node during the partition")
-    has_returned = job.wait_for_status(lambda status: len(status.nodes) == 3)
-    require_precondition(has_returned, "the node returns after the partition")
-    is_unpacked = job.wait_for_status(
-        lambda status: get_rank_counts(status) == [1, 1, 1], TIMEOUT_SECONDS / 2
+    job.wait_for_status(lambda status: get_rank_counts(status) == [1, 2], "packed ranks")
+    job.wait_for_status(lambda status: len(status.nodes) == 3, "the node's return")
+    job.wait_for_status(
+        lambda status: get_rank_counts(status) == [1, 1, 1], "unpacked ranks", timeout_seconds=60
     )
-    assert is_unpacked, f"the ranks stay packed after the node's return: {job.read_status()}"
 
 
 def test_one_of_two_simultaneous_launchers_finishes_job(job):
@@ -156,22 +143,18 @@ def test_one_of_two_simultaneous_launchers_finishes_job(job):
 
 
 def test_checkpoint_command_covers_steps_completed_before_call(job):
-    """The coordinator's node goes silent shortly after a flush, and a restore takes 3 s."""
+    """The coordinator's node goes silent shortly after a flush, and a repeated step takes 3 s."""
     job.write_program(
-        setup="""
-        class SlowComponent:
-            def state_dict(self):
-                return {}
-
-            def load_state_dict(self, values):
-                time.sleep(3)
-
-        state["component"] = SlowComponent()
+        setup="has_slept = False",
+        step="""
+        global has_slept
+        if not gate.is_first_visit(comm.rank, step) and not has_slept:
+            has_slept = time.sleep(3) or True
+        print(f"completed {step + 1} on rank {comm.rank}", file=sys.stderr, flush=True)
         """,
-        step='print(f"completed {step + 1} on rank {comm.rank}", file=sys.stderr, flush=True)',
         step_count=UNBOUNDED_STEP_COUNT,
     )
-    options = ("--nodes", 3, "--takeover", "copy", "--failure-timeout", "3s")
+    options = ("--nodes", 3, "--failure-timeout", "3s")
     agents = [job.start_model_agent(*options) for _ in range(3)]
 
     def get_completed_step():
@@ -192,7 +175,7 @@ def test_checkpoint_command_covers_steps_completed_before_call(job):
     # The fault needs a status.json that is not newer than the flushed checkpoint.
     for _ in range(6):
         store_step = run_checkpoint()
-        poll_until(lambda step=store_step: get_completed_step() >= step + 10, period_seconds=0.005)
+        poll_until(lambda step=store_step: get_completed_step() >= step + 10)
         if json.loads((job.store_path / "job/status.json").read_text())["step"] <= store_step:
             break
     send_signal(processes, signal.SIGSTOP)
@@ -207,7 +190,8 @@ def test_notice_during_agent_start_gives_exit_code_75(job):
         job.start_model_agent()
     job.wait_for_step(5)
     agent = job.start_model_agent()
-    time.sleep(0.5)
+    maps_path = Path(f"/proc/{agent.pid}/maps")
+    wait_until(lambda: "/msgspec/" in maps_path.read_text(), "the agent's first imports")
     agent.process.terminate()
     assert agent.wait() == 75, agent.describe_result()
 
@@ -239,7 +223,6 @@ def test_long_checkpoint_interval_is_used_or_reported(job):
     launcher = job.start_model("--checkpoint-interval", "30m")
     status = job.wait_for_step(60)
     if not re.search("checkpoint.interval|max-loss", launcher.stderr):
-        assert status, launcher.describe_result()
         interval_seconds = status.checkpoint_interval_seconds
         assert interval_seconds == 1800, f"{interval_seconds=}, and no message reports the change"
 
@@ -260,13 +243,13 @@ def kill_node_during_upload(job, status):
     launcher = job.job_commands[0]
     deadline = time.monotonic() + TIMEOUT_SECONDS
     while not launcher.has_exited() and time.monotonic() < deadline:
-        if not list_staged_files(job.store_location):
+        if not list_staged_files(job.store_path):
             time.sleep(0.001)
             continue
         all_processes = [process for processes in nodes for process in processes]
         send_signal(all_processes, signal.SIGSTOP)
         time.sleep(0.1)
-        staged_names = {path.name for path in list_staged_files(job.store_location)}
+        staged_names = {path.name for path in list_staged_files(job.store_path)}
         writer = next((item for item in nodes if staged_names & list_open_names(item)), [])
         send_signal(writer, signal.SIGKILL)
         send_signal(all_processes, signal.SIGCONT)
@@ -291,11 +274,11 @@ def test_clean_removes_partial_upload_of_killed_node(job):
     status = job.wait_for_step(5)
     kill_node_during_upload(job, status)
     assert launcher.wait() == 0, launcher.describe_result()
-    for path in list_staged_files(job.store_location):
+    for path in list_staged_files(job.store_path):
         os.utime(path, (time.time() - 86_400,) * 2)  # Satisfies a minimum age for the deletion.
     clean = job.try_command("clean", "--final-state")
     assert clean.returncode == 0, clean.describe_result()
-    sizes = {name: len(content) for name, content in read_files(job.store_location).items()}
+    sizes = {name: len(content) for name, content in read_files(job.store_path).items()}
     large_files = {name: size for name, size in sizes.items() if size > 1_000_000}
     assert not large_files, f"files above 1 MB remain after clean --final-state: {large_files}"
 

@@ -49,12 +49,12 @@ def test_small_final_output_does_not_wait_for_the_upload_of_a_warned_node(job, s
 
     s3.handle_request = handle_request
     setup = 'state["field"] = np.random.default_rng(comm.rank).random(250_000)'
-    end = 'while not os.path.exists("gate"): time.sleep(0.01)'
+    end = "gate.pass_gate()"
     job.write_program(setup, end=end, step_count=3)
     agents = [job.start_model_agent("--nodes=2", "--notice=10m") for _ in range(2)]
     job.wait_for_step(3, "committed_step")
     for agent in agents:
         agent.process.terminate()
     require_precondition(poll_until(are_nodes_warned), "both nodes have a notice")
-    (job.directory / "gate").touch()
+    job.gates.release()
     assert has_output.wait(TIMEOUT_SECONDS)

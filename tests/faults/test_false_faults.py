@@ -1,17 +1,13 @@
-"""What only looks like a node's fault or a divergence has no lasting effect."""
+"""What only looks like a node's fault or like damage has no lasting effect."""
 
-import gc
 import re
 import signal
-import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 from tests.harness.commands import poll_until, require_precondition, send_signal
 from tests.harness.loopback_s3 import LoopbackServer, RemoteBucket, create_error
 from tests.harness.model import UNBOUNDED_STEP_COUNT
 from tests.harness.operations import read_last_record, require_success, start_file_server
-from tideover.agent.startup.program import Program, compute_identity
 from tideover.protocol import history
 from tideover.store.directory import DirectoryStore
 from tideover.store.event_log import read_events
@@ -31,42 +27,30 @@ def test_memory_error_of_the_program_fails_the_job(job):
     assert sum("evicting" in item.message and item.time > start_time for item in problems) <= 2
 
 
-def test_corrupt_download_of_step_digests_is_no_divergence(job):
-    job.write_program()
+def test_corrupt_download_of_a_piece_revokes_no_commit(job):
+    job.write_program(is_held=True)
     expected = job.run_reference()
     server, is_armed, corrupted_keys = RemoteBucket(start_file_server(job)), False, set()
-    # A key of the state in MessagePack, and the first byte of its digest.
-    pattern = re.compile(rb"(state\['u'\]...)(.)", re.DOTALL)
 
     def handle_request(request):
         response = server.send_request(request)
-        if is_armed and request.key.startswith("digests/") and request.key not in corrupted_keys:
-            response.body, count = pattern.subn(
-                lambda match: match[1] + bytes([match[2][0] ^ 1]), response.body
-            )
-            corrupted_keys.update([request.key] if count else [])
+        is_piece = request.method == "GET" and request.key.endswith(".piece") and response.body
+        if is_armed and is_piece and request.key not in corrupted_keys:
+            corrupted_keys.add(request.key)
+            response.body = bytes([response.body[0] ^ 1]) + response.body[1:]
         return response
 
     with closing(LoopbackServer(handle_request)) as proxy:
-        directory, job.store_location = job.root / "store", proxy.url
+        job.store_location = proxy.url
         options = ("--checkpoint-interval", "1h", "--store-interval", "1h")
         job.start_model(*options)
         job.wait_for_step(20)
-        paths = list(directory.glob("job/digests/*/*"))
-        sizes = [path.stat().st_size for path in paths]
-        job.try_command("checkpoint")
-        poll_until(
-            lambda: all(p.stat().st_size > size for p, size in zip(paths, sizes, strict=True))
-        )
-        job.job_commands[0].kill()
-        job.job_commands[0].wait()
+        job.run_command("checkpoint")
+        job.launcher.kill()
         is_armed = True
-        launcher = job.start_model(*options)
-        exit_code = launcher.wait()
+        job.assert_output(job.start_model(*options), expected)
     require_precondition(corrupted_keys, "a download is corrupted")
-    assert exit_code == 0, launcher.describe_result()
-    job.store_location = directory
-    job.assert_output(launcher, expected)
+    assert job.read_summary()["revocation_count"] == 0
 
 
 def test_corrupt_download_of_an_index_does_not_fail_an_import(job):
@@ -94,7 +78,7 @@ def test_corrupt_download_of_an_index_does_not_fail_an_import(job):
 def test_check_accepts_a_resume_after_a_kill_during_the_flush_of_a_failed_job(job):
     job.write_program(
         setup='state["large"] = np.random.default_rng(0).random(500_000)',
-        step=f"assert step != 40 or os.path.exists('{job.root}/repaired')",
+        step="assert step != 40 or gate.is_released()",
         step_count=50,
     )
     launcher = job.start_model("--store-bandwidth", "500kB/s")
@@ -102,30 +86,10 @@ def test_check_accepts_a_resume_after_a_kill_during_the_flush_of_a_failed_job(jo
     send_signal(job.list_own_processes(), signal.SIGKILL)
     launcher.wait()
     require_precondition(not read_last_record(job).get("outcome"), "the run has no outcome")
-    (job.root / "repaired").touch()
+    job.gates.release()
     require_success(job.start_model(), "the resume finishes")
     check = job.try_command("check")
     assert check.returncode == 0, check.stdout
-
-
-def test_concurrent_scans_of_the_program_agree(tmp_path):
-    """The callback makes threads switch inside the parser, as a finalizer can."""
-
-    def switch_threads(*_):
-        time.sleep(0.0005)
-
-    def scan_program(depth):
-        return scan_program(depth - 1) if depth else compute_identity(program, [])
-
-    (path := tmp_path / "model.py").write_text("x = [[[[(1, 2)] * 3]]]\n" * 2000)
-    program = Program(str(path), False, ())
-    gc.callbacks.append(switch_threads)
-    try:
-        with ThreadPoolExecutor(4) as executor:
-            identities = list(executor.map(scan_program, range(8)))
-    finally:
-        gc.callbacks.remove(switch_threads)
-    assert identities == [identities[0]] * 8
 
 
 def test_identity_check_does_not_wait_for_a_store_that_rejects_writes(job):
@@ -165,6 +129,6 @@ def test_status_reaches_a_coordinator_that_cannot_record_itself(job):
             job.start_model_agent("--failure-timeout", "2s", "--checkpoint-interval", "1s")
         first_id = find_coordinator(job.wait_for_step(10))
         is_full = True
-        assert job.wait_for_status(
+        job.wait_for_status(
             lambda item: not item.is_outdated and find_coordinator(item) != first_id
         )

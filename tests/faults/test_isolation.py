@@ -72,7 +72,7 @@ def test_partitions(job, is_store_reachable):
 def test_nodes_of_a_discarded_job_do_not_disturb_its_successor(job):
     job.workload = Workload(state_bytes=100_000)
     options = (*FREQUENT_CHECKPOINTS, SHORT_TIMEOUT)
-    agents = [job.start_model_agent("--nodes=2", "--ranks-per-node=2", *options) for _ in range(2)]
+    agents = [job.start_agent("--nodes=2", "--ranks-per-node=2", *options) for _ in range(2)]
     job.wait_for_commit("store")
     roots = [psutil.Process(agent.process.pid) for agent in agents]
     processes = [item for root in roots for item in (root, *root.children(recursive=True))]

@@ -14,7 +14,7 @@ def test_checkpoint_confirms_no_older_step_after_a_loss_during_a_stop(job, has_f
     job.write_program(step_count=UNBOUNDED_STEP_COUNT)
     for _ in range(3):
         job.start_model_agent(*OPTIONS)
-    committed_step = job.wait_for_step(1, "committed_step")["committed_step"]
+    committed_step = job.wait_for_step(1, "committed_step").committed_step
     status = job.wait_for_step(committed_step + 5)
     lost_nodes = [node for node in status.nodes if not node.is_coordinator][:has_fault]
     for node in lost_nodes:

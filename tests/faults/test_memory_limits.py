@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from tests.harness.builds import build_model
-from tests.harness.commands import TIDEOVER, TIMEOUT_SECONDS, poll_until
+from tests.harness.commands import TIDEOVER, poll_until
 from tests.harness.operations import read_messages
 
 
@@ -23,11 +23,11 @@ class LimitedAgents:
         names = [line.split(":", 2)[2] for line in lines if ":memory:" in line]
         self._parent = Path(f"/sys/fs/cgroup/memory{names[0]}") if names else None
         self.has_limit = bool(self._parent and os.access(self._parent, os.W_OK))
-        self._sandbox, self._groups = job, []
+        self._job, self._groups = job, []
 
     def run(self, limit_mib, *arguments):
         """Return the exit codes of two agents."""
-        job, agents = self._sandbox, []
+        job, agents = self._job, []
         for index in range(2):
             agent = job.start_process(
                 *self._create_prefix(limit_mib),
@@ -37,14 +37,14 @@ class LimitedAgents:
                 *arguments,
             )
             agents.append(agent)
-        return [agent.wait(4 * TIMEOUT_SECONDS) for agent in agents]
+        return [agent.wait(480) for agent in agents]
 
     def count_kills(self):
         texts = [(path / "memory.oom_control").read_text() for path in self._groups]
         return sum(int(text.split()[-1]) for text in texts)
 
     def close(self):
-        self._sandbox.kill_processes()
+        self._job.kill_processes()
         for path in self._groups:
             poll_until(lambda path=path: _remove_group(path))
 

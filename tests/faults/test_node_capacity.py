@@ -1,4 +1,7 @@
-"""Nodes whose memory or disk is small, full or failing."""
+"""Nodes whose memory or disk is small, full or failing.
+
+The models are in C, so that an image has the size of the array that a test declares.
+"""
 
 import re
 import signal
@@ -8,7 +11,9 @@ from pathlib import Path
 
 import pytest
 
-from tests.harness.commands import TIMEOUT_SECONDS, poll_until, require_precondition, send_signal
+from tests.harness import gated_jobs as gated
+from tests.harness.builds import build_model
+from tests.harness.commands import poll_until, require_precondition
 from tests.harness.model import UNBOUNDED_STEP_COUNT
 from tests.harness.mounts import INODE_COUNT, create_disk_prefix, require_mount_namespaces
 from tests.harness.operations import (
@@ -19,19 +24,25 @@ from tests.harness.operations import (
     with_control,
 )
 
-FIELD_SETUP = 'state["field"] = np.random.default_rng(comm.rank).random({length})'
-FIELD_STEP = 'state["field"] += 1'
+
+def build_field_model(job, length, step="", end="", step_count=UNBOUNDED_STEP_COUNT):
+    """Each step changes all of `length` random doubles."""
+    setup = f"""
+    double *field = malloc({length} * sizeof *field);
+    srand48(rank);
+    for (int index = 0; index < {length}; index++) field[index] = drand48();
+    """
+    step = f"for (int index = 0; index < {length}; index++) field[index] += 1;\n{step}"
+    build_model(job, "c", step_count, 0.04, setup=setup, step=step, end=end)
 
 
 @pytest.mark.parametrize("is_disk_full", [True, False], ids=["fault", "control"])
 def test_full_cache_disk_does_not_evict_healthy_nodes(job, is_disk_full):
     """A replacement's cache disk has no free inode, so open(2) fails with ENOSPC."""
     require_mount_namespaces()
-    job.write_program(
-        FIELD_SETUP.format(length=1_000_000), FIELD_STEP, step_count=UNBOUNDED_STEP_COUNT
-    )
+    build_field_model(job, 1_000_000)
     options = (
-        *("--cache-memory", "30MB", "--failure-timeout", "2s", "--takeover", "copy"),
+        *("--cache-memory", "30MB", "--failure-timeout", "2s"),
         *("--checkpoint-interval", "500ms", "--store-interval", "1h"),
     )
     healthy = [job.start_model_agent(*options) for _ in range(2)]
@@ -42,17 +53,16 @@ def test_full_cache_disk_does_not_evict_healthy_nodes(job, is_disk_full):
         *(*options, "--node-id", "a", "--cache-directory", directory / "disk"),
         prefix=create_disk_prefix(directory, "200m"),
     )
-    status = job.wait_for_status(lambda item: len(item.nodes) == 3)
-    require_precondition(status, "the spare joins")
+    status = job.wait_for_status(lambda item: len(item.nodes) == 3, "the spare joins")
     with suppress(OSError):
         for index in range(INODE_COUNT if is_disk_full else 0):
             Path(f"/proc/{faulty.pid}/root{directory}/disk/file{index}").touch()
     warned = find_agent(healthy, next(node for node in status.nodes if node.is_coordinator))
-    warned.terminate()
+    warned.process.terminate()
     healthy.remove(warned)
     healthy += [job.start_model_agent(*options) for _ in range(3)]
     warned.wait()
-    assert job.wait_for_step(job.read_status().step + 50, "committed_step")
+    job.wait_for_step(job.read_status().step + 50, "committed_step")
     evicted_ids = re.findall(r"evicting (host\S+):", read_messages([faulty, *healthy]))
     assert not evicted_ids, f"{evicted_ids=}; the faulty node has {faulty.describe_result()}"
 
@@ -61,11 +71,7 @@ def test_full_cache_disk_does_not_evict_healthy_nodes(job, is_disk_full):
 def test_rank_crash_on_node_with_spilled_replicas_does_not_fail_job(job, disk_size):
     """The cache needs 6 x 20 MB, and has 45 MB of memory and at least 104 MB of disk."""
     require_mount_namespaces()
-    job.write_program(
-        FIELD_SETUP.format(length=2_500_000)
-        + '\nprint(f"pid {os.getpid()} of rank {comm.rank}.", file=sys.stderr, flush=True)',
-        FIELD_STEP,
-    )
+    build_field_model(job, 2_500_000, end="pass_gate(); u += field[7];", step_count=200)
     expected = job.run_reference()
     agents = []
     for index in range(2):
@@ -77,10 +83,9 @@ def test_rank_crash_on_node_with_spilled_replicas_does_not_fail_job(job, disk_si
                 prefix=create_disk_prefix(directory, disk_size),
             )
         )
-    require_precondition(job.wait_for_step(50, "committed_step"), read_messages(agents))
-    pid = int(re.search(r"pid (\d+) of rank 1\.", read_messages(agents))[1])
-    ranks = [process for process in job.list_own_processes() if process.pid == pid]
-    send_signal(require_precondition(ranks, "rank 1 runs"), signal.SIGKILL)
+    status = job.wait_for_step(50, "committed_step")
+    (rank,) = gated.list_rank_processes(job, gated.find_node(status, 1))
+    rank.kill()
     job.assert_output(agents[0], expected)
 
 
@@ -88,12 +93,11 @@ def test_rank_crash_on_node_with_spilled_replicas_does_not_fail_job(job, disk_si
 def test_newest_commit_survives_full_caches(job, disk_size):
     """The state outgrows the cache of every node in the same step, while the store is available."""
     require_mount_namespaces()
-    step = f"""
-    {FIELD_STEP}
-    if step == 150:
-        state["statistics"] = np.ones(10_000_000)
+    step = """
+    static char *volatile statistics;
+    if (step == 151) statistics = memset(malloc(80000000), 1, 80000000);
     """
-    job.write_program(FIELD_SETUP.format(length=500_000), step)
+    build_field_model(job, 500_000, step, step_count=200)
     agents = []
     for index in range(2):
         directory = job.root / f"node{index}"
@@ -105,7 +109,7 @@ def test_newest_commit_survives_full_caches(job, disk_size):
             )
         )
     for agent in agents:
-        agent.wait(2 * TIMEOUT_SECONDS)
+        agent.wait(240)
     assert agent.returncode == 0 or "does not fit" in read_messages([agent])
     commit = read_records(job)[-1]["commits"][0]
     assert commit["level"] == "store", f"step {commit['step']} is lost; {agent.describe_result()}"
@@ -114,15 +118,13 @@ def test_newest_commit_survives_full_caches(job, disk_size):
 def start_agents_without_disk(job, agent_count, cache_memory, *options):
     """Start agents with 10 MB of state each, and a flush that outlasts several commits."""
     require_mount_namespaces()
-    job.write_program(
-        FIELD_SETUP.format(length=1_250_000), FIELD_STEP, step_count=UNBOUNDED_STEP_COUNT
-    )
+    build_field_model(job, 1_250_000)
     agents = []
     for index in range(agent_count):
         directory = job.root / f"node{index}"
         agents.append(
             job.start_model_agent(
-                *("--nodes", 4, "--takeover", "copy", "--flush-bandwidth", "500kB/s"),
+                *("--nodes", 4, "--flush-bandwidth", "500kB/s"),
                 *("--cache-memory", cache_memory, "--cache-directory", directory / "disk"),
                 *("--checkpoint-interval", "2s", "--store-interval", "2s", *options),
                 prefix=create_disk_prefix(directory, "2m"),
@@ -134,7 +136,7 @@ def start_agents_without_disk(job, agent_count, cache_memory, *options):
 def assert_notice_ends_no_other_agent(agents, status, expected_message):
     node = next(node for node in status.nodes if node.ranks and not node.is_coordinator)
     warned = find_agent(agents, node)
-    warned.terminate()
+    warned.process.terminate()
     others = [agent for agent in agents if agent is not warned]
     assert poll_until(lambda: expected_message in read_messages(agents)), read_messages(agents)
     assert not any(agent.has_exited() for agent in others), read_messages(others)
@@ -143,7 +145,7 @@ def assert_notice_ends_no_other_agent(agents, status, expected_message):
 
 @pytest.mark.parametrize("cache_memory", ["65MB", "200MB"], ids=["fault", "control"])
 def test_notice_without_spare_fits_in_documented_cache(job, cache_memory):
-    """With a cache of 65 MB, a node has room for 7.5 times its state. README.md requires 7.4."""
+    """With a cache of 65 MB, a node has room for 7.5 times its state. The manual requires 7.4."""
     agents = start_agents_without_disk(job, 4, cache_memory, "--notice", "8s")
     status = job.wait_for_step(200, "committed_step")
     assert_notice_ends_no_other_agent(agents, status, "outlived its notice")
@@ -168,8 +170,9 @@ def test_replacement_with_small_disk_does_not_stop_job(job, has_fault):
     job.write_program(
         step='(output_directory / f"frame_{comm.rank}").write_bytes(bytes(2 * step**2))',
         step_count=500,
+        is_held=True,
     )
-    options = ("--checkpoint-interval", "1s", "--takeover", "copy")
+    options = ("--checkpoint-interval", "1s")
     agents = [job.start_model_agent(*options) for _ in range(2)]
     job.wait_for_step(5)
     (directory := job.root / "disk").mkdir()
@@ -177,9 +180,11 @@ def test_replacement_with_small_disk_does_not_stop_job(job, has_fault):
     prefix = ("unshare", "--map-root-user", "--mount", "sh", "-c", script, directory)
     job.start_model_agent(*options, "--work-directory", directory, "--node-id", "a", prefix=prefix)
     job.start_model_agent(*options)
-    status = job.wait_for_status(lambda item: len(item.nodes) == 4 and item.step > 100)
-    require_precondition(status, "both spares join")
+    status = job.wait_for_status(
+        lambda item: len(item.nodes) == 4 and item.step > 100, "both spares join"
+    )
     coordinator_pid = next(node.pid for node in status.nodes if node.is_coordinator)
     warned_agent, survivor = sorted(agents, key=lambda agent: agent.pid == coordinator_pid)
     warned_agent.process.terminate()
-    assert survivor.wait(2 * TIMEOUT_SECONDS) == 0, survivor.describe_result()
+    job.gates.release()
+    assert survivor.wait(240) == 0, survivor.describe_result()

@@ -1,14 +1,19 @@
 """Nodes that answer the coordinator, but have a failing link to the store or to a peer."""
 
-import contextlib
 import signal
 import subprocess
 from textwrap import dedent
 
-import psutil
 import pytest
 
-from tests.harness.commands import TIMEOUT_SECONDS, poll_until, require_precondition, send_signal
+from tests.harness import gated_jobs as gated
+from tests.harness.commands import (
+    is_running,
+    poll_until,
+    require_precondition,
+    send_signal,
+    wait_until,
+)
 from tests.harness.model import UNBOUNDED_STEP_COUNT
 from tests.harness.mounts import UNSHARE, require_mount_namespaces
 from tests.harness.operations import start_file_server, with_control
@@ -29,33 +34,32 @@ def test_spare_without_store_access_does_not_stall_recovery(job, has_fault):
     job.wait_for_step(10)
     start_agent_with_store_proxy(job, proxy, *options)
     job.start_model_agent(*options)
-    status = job.wait_for_status(lambda item: len(item.nodes) == 4 and item.step > 150)
-    require_precondition(status, "both spares join")
+    status = job.wait_for_status(
+        lambda item: len(item.nodes) == 4 and item.step > 150, "both spares join"
+    )
     if has_fault:
         proxy.close()
     node = next(item for item in status.nodes if item.ranks and not item.is_coordinator)
     send_signal(job.list_node_processes(node), signal.SIGKILL)
-    has_progress = job.wait_for_status(
-        lambda item: item.step > status.step + 100, 2 * TIMEOUT_SECONDS
-    )
-    assert has_progress, f"no progress for {2 * TIMEOUT_SECONDS:g} s: {job.read_status()}"
+    job.wait_for_status(lambda item: item.step > status.step + 100, "progress", 240)
 
 
 @with_control
 def test_node_without_store_access_does_not_prevent_finish(job, has_fault):
     """One node that runs ranks loses its access to the store. There is no other fault."""
-    job.write_program(step_count=300)
+    job.write_program(step_count=300, is_held=True)
     proxy = TcpProxy(start_file_server(job))
     options = ("--nodes", 3, "--failure-timeout", "2s")
     agent = job.start_model_agent(*options)
     job.start_model_agent(*options)
-    require_precondition(job.wait_for_status(lambda item: item.nodes), "a coordinator")
+    job.wait_for_status(lambda item: item.nodes, "a coordinator")
     start_agent_with_store_proxy(job, proxy, *options)
     job.wait_for_step(10)
     job.start_model_agent(*options)
     if has_fault:
         proxy.close()
-    has_exited = poll_until(agent.has_exited, 2.5 * TIMEOUT_SECONDS)
+    job.gates.release()
+    has_exited = poll_until(agent.has_exited, 300)
     assert has_exited, f"the job does not finish: {job.read_status()}"
     assert agent.returncode == 0, agent.describe_result()
 
@@ -82,9 +86,9 @@ def test_link_that_drops_large_packets_does_not_fail_job(job, has_fault):
     job.run(advance, {"u": np.zeros(2000)}, step_count=10**7)
     """
     (job.directory / "model.py").write_text(dedent(source))
-    options = ("--nodes=3", "--failure-timeout=2s", "--checkpoint-interval=2m", "--takeover=copy")
-    agent = job.start_model_agent(*options)
-    require_precondition(job.wait_for_status(lambda item: item.nodes), "a coordinator")
+    options = ("--nodes=3", "--failure-timeout=2s", "--checkpoint-interval=2m")
+    job.start_model_agent(*options)
+    job.wait_for_status(lambda item: item.nodes, "a coordinator")
     job.start_model_agent(*options)
     warned_agent = job.start_model_agent(*options)
     job.wait_for_step(20)
@@ -93,16 +97,12 @@ def test_link_that_drops_large_packets_does_not_fail_job(job, has_fault):
     warned_agent.process.terminate()
     require_precondition(poll_until(warned_agent.has_exited), "the replacement takes over")
     job.start_model_agent(*options)
-    status = job.wait_for_status(lambda item: len(item.nodes) == 4)
-    require_precondition(status, "a spare joins")
+    status = job.wait_for_status(lambda item: len(item.nodes) == 4, "a spare joins")
     if has_fault:
         proxy.max_read_bytes = 1400
     else:
         proxy.close()
-    has_progress = job.wait_for_status(
-        lambda item: item.step > status.step + 100, 2 * TIMEOUT_SECONDS
-    )
-    assert has_progress, agent.describe_result()
+    job.wait_for_status(lambda item: item.step > status.step + 100, "progress", 240)
 
 
 @pytest.mark.parametrize("is_read_only", [True, False], ids=["fault", "control"])
@@ -124,55 +124,43 @@ def test_flush_completes_if_one_node_cannot_write_to_store(job, is_read_only):
     )
     is_remounted = poll_until(lambda: not subprocess.run(remount, check=False).returncode)
     require_precondition(is_remounted, "the remount succeeds")
-    checkpoint = job.try_command("checkpoint", "--timeout", f"{0.8 * TIMEOUT_SECONDS}s")
+    checkpoint = job.try_command("checkpoint", "--timeout", "96s")
     assert checkpoint.returncode == 0, checkpoint.describe_result()
 
 
-def test_killed_agent_leaves_no_child_that_waits_for_the_file_monitor(job):
-    """The monitor is suspended, so the child's execve is pending when the agent is killed."""
-    step = """
-    if step == 1:
-        psutil.Process().parent().parent().suspend()
-        os.system("sleep 1000")
-    """
-    # The kernel sends SIGHUP to an orphaned process group with a suspended member.
-    job.write_program("import psutil, signal; signal.signal(signal.SIGHUP, signal.SIG_IGN)", step)
+def test_killed_agent_leaves_no_child_that_waits_for_the_file_server(job):
+    """The file server is suspended, so the child's request is pending when the agent is killed."""
+    step = 'if step == 1: gate.pass_gate(); os.system("touch started; sleep 1000")'
+    job.write_program(step=step)
     agent = job.start_model_agent("--nodes", 1)
-
-    def find_blocked_children():
-        monitors = [item for item in agent.process.children() if item.status() == "stopped"]
-        ranks = [rank for item in monitors for rank in item.children()[0].children()]
-        return [child for rank in ranks for child in rank.children()]
-
-    def has_exited(process):
-        with contextlib.suppress(psutil.NoSuchProcess):
-            return process.status() == psutil.STATUS_ZOMBIE
-        return True
-
-    children = require_precondition(poll_until(find_blocked_children), "a child is blocked")
-    job.list_own_processes()  # The job then also kills those that lose their parent.
+    job.wait_until(lambda: job.gates.arrivals, "the gate")
+    (rank,) = gated.list_rank_processes(job, agent)
+    (file_server,) = set(rank.parent().parent().children()) - {rank.parent()}
+    file_server.suspend()
+    job.gates.release()
+    job.wait_until(rank.children, "a blocked child")
+    processes = agent.list_processes()
+    job.list_own_processes()  # The fixture then also kills those that lose their parent.
     agent.process.kill()
-    assert poll_until(lambda: all(map(has_exited, children)))
+    wait_until(lambda: not any(is_running(item.pid) for item in processes), "their end")
 
 
 def test_checkpoint_waits_for_the_steps_of_ranks_that_get_new_processes(job):
     """Steps 1 and 2 end, and a rank dies, between two samples of the ranks' steps."""
     step = """
-    while step == 1 and not os.path.exists("gate"):
+    while step == 1 and not (gate.is_released() and gate.is_first_visit(comm.rank)):
         time.sleep(0.01)
     if step == 3:
         if comm.rank == 1:
-            os.remove("gate")
-            psutil.Process().kill()
+            os.kill(os.getpid(), 9)
         comm.Barrier()
     """
     job.step_seconds = 0
-    job.write_program("import psutil", step)
+    job.write_program(step=step)
     options = ("--spares=0", "--checkpoint-interval=5m", "--failure-timeout=30s")
     launcher = job.start_model(*options)
     job.wait_for_step(1, "committed_step")
-    (job.directory / "gate").touch()
-    has_rolled_back = poll_until(lambda: "rolled back" in launcher.stderr)
-    require_precondition(has_rolled_back, "the job rolls back")
+    job.gates.release()
+    job.wait_until(lambda: "rolled back" in launcher.stderr, "the rollback")
     command = job.start_command("checkpoint")
-    assert poll_until(lambda: "repeated the steps to 3" in command.stderr)
+    job.wait_until(lambda: "repeated the steps to 3" in command.stderr, "the command's wait")

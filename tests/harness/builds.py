@@ -115,4 +115,5 @@ def build_model(job, suffix, *arguments, flags=(), **keywords):
     """Compile the result of `format_model` to `job.root / "model"`, and return that path."""
     source_path = job.root / f"model.{suffix}"
     source_path.write_text(format_model(suffix, *arguments, **keywords))
-    return build_program(job.root, source_path, *flags)
+    job.executable = build_program(job.root, source_path, *flags)
+    return job.executable

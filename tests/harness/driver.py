@@ -70,6 +70,7 @@ class JobDriver:
         store_location: The value of `--store`.
         job_commands: The launchers and agents, without those that had exited at the last start.
         step_seconds: The duration of a step of `write_program`'s model.
+        executable: The result of `build_model`, which takes the place of that model.
     """
 
     def __init__(self, directory, root=None):
@@ -78,7 +79,7 @@ class JobDriver:
         self.output_path = self.store_path / JOB_NAME / "output"
         self.summary_path = self.root / "summary.json"
         self.commands, self.job_commands, self.launcher = [], [], None
-        self.step_seconds = 0.04
+        self.step_seconds, self.executable = 0.04, None
         self.gates = GateServer()
         self._known_processes = set()
         for name in ("home", "logs", "tmp"):
@@ -169,19 +170,26 @@ class JobDriver:
         """Write model.py, with the arguments of `format_program`."""
         (self.directory / "model.py").write_text(format_program(*sections, **keywords))
 
+    def list_model_arguments(self):
+        return ["--exec", self.executable] if self.executable else ["model.py", self.step_seconds]
+
     def start_model(self, *options, **keywords):
-        return self.start(*options, "model.py", self.step_seconds, **keywords)
+        return self.start(*options, *self.list_model_arguments(), **keywords)
 
     def start_model_agent(self, *options, **keywords):
         name = f"host{len(self.commands)}"
         identity = ("--node-id", name, "--failure-domain", name)
-        arguments = (*identity, *options, "model.py", self.step_seconds)
+        arguments = (*identity, *options, *self.list_model_arguments())
         return JobDriver.start_agent(self, *arguments, **keywords)
 
     def run_reference(self, rank_count=2):
-        """Run model.py under mpiexec, and return the files of its output directory."""
-        directory = self.run_mpiexec(rank_count, PYTHON, "model.py", 0.003)
-        files = read_files(directory / "output")
+        """Run the model under mpiexec, and return its output files."""
+        if self.executable:
+            inputs = read_files(self.directory)
+            files = read_files(self.run_mpiexec(rank_count, self.executable))
+            files = {name: data for name, data in files.items() if inputs.get(name) != data}
+        else:
+            files = read_files(self.run_mpiexec(rank_count, PYTHON, "model.py", 0.003) / "output")
         assert files, "mpiexec wrote no output"
         return files
 

@@ -1,9 +1,10 @@
 """Drives the programs that call `gate.run_until_gate`, and verifies their results."""
 
+import contextlib
 import os
 import signal
 
-from tests.harness.commands import PYTHON, read_files
+from tests.harness.commands import PYTHON, is_running, read_files
 from tests.harness.driver import PROGRAMS
 from tests.stencil.oracle import compute_expected_result
 
@@ -97,8 +98,23 @@ def read_step_count(job):
 
 
 def list_rank_processes(job, node):
-    """Return the node's processes that have no child, among which are its ranks."""
-    return [process for process in job.list_node_processes(node) if not process.children()]
+    """Return the host's view of the node's ranks. Each leads a session of its own."""
+    processes = []
+    for process in job.list_node_processes(node)[1:]:
+        with contextlib.suppress(ProcessLookupError):
+            if os.getsid(process.pid) == process.pid:
+                processes.append(process)
+    return processes
+
+
+def reclaim_and_check_survivors(job, status, source):
+    """Like `reclaim`, and assert P5: the other nodes' ranks keep their processes."""
+    survivors = [node for node in status.nodes if node.ranks and node.id != source.id]
+    processes = [process for node in survivors for process in list_rank_processes(job, node)]
+    assert len(processes) == sum(len(node.ranks) for node in survivors)
+    step = reclaim(job, source).step
+    job.wait_for_step(step + 3)
+    assert all(is_running(process.pid) for process in processes)
 
 
 def assert_no_step_repeated(job, rank_count):

@@ -48,6 +48,9 @@ class GateServer(socketserver.ThreadingTCPServer):
             if self.arrivals[-1:] != [value]:
                 self.arrivals.append(value)
             is_open = value < self.open_count
+        elif kind == "visit":
+            is_open = (kind, rank, value) in self._reports
+            self._reports.append((kind, rank, value))
         else:
             if kind != "release":
                 self._reports.append((kind, rank, value))

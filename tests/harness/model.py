@@ -34,9 +34,13 @@ for _ in range(20 * (step >= 30)):
 """
 
 
-def format_program(setup="", step="", end="", step_count=STEP_COUNT):
-    """Return PROGRAM_TEMPLATE with code for set-up, each step and the end."""
-    step = indent(dedent(step), "    ")
+def format_program(setup="", step="", end="", step_count=STEP_COUNT, is_held=False):
+    """Return PROGRAM_TEMPLATE with code for set-up, each step and the end.
+
+    With `is_held`, the last step waits for the release, and all others keep their duration.
+    """
+    hold = f"\nif step == {step_count - 1}: gate.pass_gate(comm)" * is_held
+    step = indent(dedent(step) + hold, "    ")
     return PROGRAM_TEMPLATE.format(
         setup=dedent(setup), step=step, end=dedent(end), step_count=step_count
     )

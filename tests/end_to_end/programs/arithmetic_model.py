@@ -1,13 +1,11 @@
 """Accumulates a digest per library of results that depend on the CPU features in use.
 
-Each rank process also writes the features that it observes to `features-PID.json`.
+Each rank also prints the features that it observes.
 """
 
 import json
 import math
-import os
 import zlib
-from pathlib import Path
 
 import numba
 import numpy as np
@@ -38,7 +36,7 @@ def advance(state, step):
 
 
 job = tideover.init()
-Path(f"features-{os.getpid()}.json").write_text(json.dumps(describe_cpu_features()))
+print(json.dumps(describe_cpu_features()))
 state = {}
 run_until_gate(job, advance, state)
 (job.output_directory / f"digests-{job.comm.rank}.json").write_text(

@@ -1,16 +1,15 @@
 """A generated mpi4py program whose initial field comes from rank 0. It ends at the gate.
 
 Communicators are kept in the state, in a cache outside it, and in a variable from set-up that a
-later step frees. The argument is the seed. Steps write no file, so shadows can replay them.
+later step frees. The argument is the seed.
 """
 
 import functools
-import os
 import sys
-import time
 from pathlib import Path
 
 import numpy as np
+from gate import run_until_gate
 from mpi4py import MPI
 
 import tideover
@@ -23,10 +22,9 @@ FIELD_LENGTH = 100_000
 
 job = tideover.init()
 world = job.comm
-step_count = int(os.environ.get("GATE_STEP_COUNT", "0"))
 whole_field = np.arange(world.size * FIELD_LENGTH) if world.rank == 0 else None
 state = generated_program.create_state(MPI)
-state.update(field=np.zeros(FIELD_LENGTH, int), is_done=False)
+state.update(field=np.zeros(FIELD_LENGTH, int))
 world.Scatter(whole_field, state["field"])
 spin_up_comm = world.Dup()
 total = np.zeros(1, int)
@@ -40,8 +38,6 @@ def get_cached_comms():
 
 
 def advance(state, step):
-    if not step_count:
-        time.sleep(0.005)
     generated_program.advance(MPI, state, int(sys.argv[1]), step)
     persistent_sum.Start()
     persistent_sum.Wait()
@@ -56,12 +52,7 @@ def advance(state, step):
                 increment += comm.allreduce(increment)
     state["field"] += increment
     state["field"] %= 1_000_003
-    is_open = step + 1 == step_count if step_count else step > 0 and os.path.exists("gate")
-    state["is_done"] = world.bcast(is_open)
-    state["step_count"] = step + 1
 
 
-job.run(advance, state, until=lambda state: state["is_done"])
+run_until_gate(job, advance, state)
 np.save(job.output_directory / f"field_{world.rank}.npy", state["field"])
-if world.rank == 0:
-    Path("step_count").write_text(str(state["step_count"]))

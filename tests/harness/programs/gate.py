@@ -32,6 +32,11 @@ def is_released():
     return report("release")
 
 
+def is_first_visit(rank, step=0):
+    """Return True once for these values, whatever is rolled back, and never in a reference run."""
+    return not report("visit", rank, step)
+
+
 def pass_gate(comm=None, poll=lambda: None):
     """Wait at the next numbered gate.
 
