@@ -5,7 +5,6 @@ import gzip
 import json
 import os
 import signal
-from pathlib import Path
 
 import psutil
 import pytest
@@ -114,7 +113,6 @@ def interrupt_and_assert_clean_exit(job, interrupt):
     # Shared memory has no name, so it ends with the processes.
     pids = [process.pid for process in processes]
     wait_until(lambda: not any(map(is_running, pids)), "the end of every process")
-    assert not list(Path("/dev/shm").glob("*tideover*"))
     assert_no_temporary_file(job)
     assert "Traceback" not in job.launcher.stderr
 

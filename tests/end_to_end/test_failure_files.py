@@ -1,6 +1,5 @@
 """After a failure, the store has the files as the program left them (OPS-40)."""
 
-
 from tests.harness.builds import build_model
 from tests.harness.commands import read_files
 from tests.harness.loopback_s3 import create_error

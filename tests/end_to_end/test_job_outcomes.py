@@ -1,6 +1,5 @@
 """A job ends with the outcome that its program has under mpiexec."""
 
-
 from tests.harness.commands import require_precondition
 from tests.harness.operations import with_control
 

@@ -1,6 +1,5 @@
 """What a rank's process inherits, and what it leaves behind at its exit."""
 
-
 from tests.harness import gated_jobs as gated
 from tests.harness.commands import read_files
 

@@ -1,6 +1,5 @@
 """The stack of a stalled rank is printed, and that never crashes the rank."""
 
-
 from tests.harness.commands import poll_until
 
 

@@ -10,6 +10,7 @@ from tests.harness.driver import PROGRAMS
 # The mpich wheel has only C bindings. .ci/run installs another MPICH with Fortran and HDF5.
 CONDA_PROGRAMS = Path(__file__).parents[2] / ".ci" / "mpich" / "bin"
 C_TEMPLATE = """\
+#define _GNU_SOURCE
 #include <complex.h>
 #include <dirent.h>
 #include <fcntl.h>
@@ -21,6 +22,7 @@ C_TEMPLATE = """\
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
+#define CHECK(condition) do {{ if (!(condition)) perror(#condition), exit(3); }} while (0)
 void pass_gate(void);
 {declarations}
 int main(int argc, char **argv) {{

@@ -59,6 +59,12 @@ def is_running(pid):
         return False
 
 
+def list_children(process):
+    with suppress(psutil.NoSuchProcess):
+        return process.children()
+    return []
+
+
 def list_process_tree(process):
     with suppress(psutil.NoSuchProcess):
         return [process, *process.children(recursive=True)]

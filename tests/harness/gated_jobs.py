@@ -1,10 +1,9 @@
 """Drives the programs that call `gate.run_until_gate`, and verifies their results."""
 
-import contextlib
 import os
 import signal
 
-from tests.harness.commands import PYTHON, is_running, read_files
+from tests.harness.commands import PYTHON, is_running, list_children, read_files
 from tests.harness.driver import PROGRAMS
 from tests.stencil.oracle import compute_expected_result
 
@@ -98,12 +97,10 @@ def read_step_count(job):
 
 
 def list_rank_processes(job, node):
-    """Return the host's view of the node's ranks. Each leads a session of its own."""
-    processes = []
-    for process in job.list_node_processes(node)[1:]:
-        with contextlib.suppress(ProcessLookupError):
-            if os.getsid(process.pid) == process.pid:
-                processes.append(process)
+    """Return the host's view of the node's ranks, which are the children of its supervisors."""
+    processes = job.list_node_processes(node)[:1]
+    for _ in ("keeper", "supervisor", "rank"):
+        processes = [child for process in processes for child in list_children(process)]
     return processes
 
 
