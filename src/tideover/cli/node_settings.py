@@ -15,7 +15,7 @@ from tideover.agent.startup.preflight import (
     check_memory,
 )
 from tideover.agent.startup.program import STORE_NAME, get_default_job_name
-from tideover.archive.migration.options import create_migration_options
+from tideover.archive.migration.options import decode_migration_options
 from tideover.cli.options import JobOptions
 from tideover.cli.program_options import create_program
 from tideover.console import print_message
@@ -129,7 +129,7 @@ def create_node_settings(
         cache_directory=prepare_directory(options.cache_directory, "--cache-directory"),
         memory_share=1 / local_node_count,
         notify_command=tuple(shlex.split(options.notify_command or "")),
-        migration=create_migration_options(options.migration_hook),
+        migration=decode_migration_options(options.migration),
         notify_delay_seconds=options.notify_delay,
     )
     check_memory(settings, local_node_count)

@@ -364,8 +364,8 @@ class JobOptions:
         ),
     ] = 600.0
     uses_sandbox: Annotated[bool, typer.Option("--sandbox", hidden=True)] = False
-    # `migrate` sets this to the value of the removed `--restart-hook`, or to "".
-    migration_hook: Annotated[str | None, typer.Option(hidden=True)] = None
+    # `migrate` sets this to its `MigrationOptions`, as JSON.
+    migration: Annotated[str | None, typer.Option(hidden=True)] = None
     job_directories: Annotated[
         list[Path] | None,
         typer.Option(

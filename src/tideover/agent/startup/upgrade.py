@@ -93,17 +93,12 @@ def upgrade_job(
 
 
 def revert_job(store: Store, name: str, token: str | None) -> None:
-    """Undo any upgrade of the job `name`. Raise `ConfigurationError` if it is not released."""
+    """Undo the upgrade of the job `name`. Raise `ConfigurationError` unless it is idle."""
     log = CommitLog(store)
-    job, tail = log.read_job(), log.read_tail()
-    if job is None or tail is None or not (job.upgrade or is_released_job(job)):
-        raise ConfigurationError(f"the store holds no job of an earlier release named {name!r}")
-    if job.upgrade is None:
-        return
-    is_busy = tail.kind == "finish" or is_job_running(store, token, DELETION_SILENCE_SECONDS)
-    if not is_busy:
+    is_finished = (tail := log.read_tail()) is not None and tail.kind == "finish"
+    if not (is_finished or is_job_running(store, token, DELETION_SILENCE_SECONDS)):
         revert_upgrade(store)
-    elif not is_released_job(log.read_job() or job):  # Another node may have reverted it.
+    elif (job := log.read_job()) and job.upgrade:  # Another node may have reverted it.
         raise ConfigurationError(
             f"the upgraded job {name!r} is running or has finished; nothing was changed"
         )
@@ -218,4 +213,7 @@ def _run_upgrade(
         raise ConversionError(f"has a checkpoint that cannot be converted ({error})") from error
     if is_upgraded(log, log.read_job() or job):
         step = earlier.step if earlier else 0
-        print_message(f"upgraded the job to format version {FORMAT_VERSION} at step {step}")
+        print_message(
+            f"upgraded the job to format version {FORMAT_VERSION} at step {step}. If it fails in a "
+            "way that its release did not, put `migrate --finish` before `run` or `agent`"
+        )

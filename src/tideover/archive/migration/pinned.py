@@ -4,6 +4,7 @@ import fcntl
 import hashlib
 import json
 import os
+import re
 import site
 import subprocess
 import sys
@@ -18,6 +19,7 @@ from tideover.errors import ConfigurationError
 
 PINNED_COMMIT = "abdf0b4d47e946f34d475cd44b78516c20c73f37"
 PINNED_VERSION = "0.1.0"  # A released job's identity has it.
+_PACKAGE_PATH = "src/tideover"
 _ADVICE = (
     f"Pass --release PATH before `run` or `agent`. PATH is a full clone of tideover's Git "
     f"repository, which has the commit {PINNED_COMMIT[:8]}, or else the `tideover` executable of "
@@ -25,32 +27,44 @@ _ADVICE = (
 )
 
 
-def locate_release(path: Path | None) -> list[str]:
-    """Return the command of an earlier tideover.
+def locate_package(path: str | None) -> Path | None:
+    """Return the pinned commit's `tideover` package, or None if `path` is an executable.
 
     Args:
-        path: Its executable, or a Git repository. By default, the source of this installation.
+        path: That of `--release`.
     """
-    if path is not None and not path.is_dir():
+    return None if path and not os.path.isdir(path) else _install_commit(path, 2) / _PACKAGE_PATH
+
+
+def locate_command(path: str | None, format_version: int) -> list[str]:
+    """Return the command of an earlier tideover, for a job that began in `format_version`."""
+    if path and not os.path.isdir(path):
         if not os.access(path, os.X_OK):
             raise ConfigurationError(f"--release {path} is no directory or executable. {_ADVICE}")
-        return [str(path.absolute())]
+        return [path]
+    return [str(_install_commit(path, format_version) / "bin" / "python"), "-P", "-m", "tideover"]
+
+
+def _install_commit(repository: str | None, format_version: int) -> Path:
     cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "tideover")
     prefix_digest = hashlib.sha256(os.fsencode(sys.prefix)).hexdigest()[:16]
-    directory = cache / f"release-{PINNED_COMMIT[:8]}-{prefix_digest}"
+    directory = cache / f"release-{PINNED_COMMIT[:8]}-{format_version}-{prefix_digest}"
     try:
         directory.mkdir(parents=True, exist_ok=True)
         with (directory / "lock").open("w") as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
             if not (directory / "complete").exists():
-                _extract_source(str(path.absolute()) if path else _find_repository(), directory)
+                _extract_source(repository or _find_repository(), directory)
+                if format_version == 1:  # `MAX` and `MIN` of objects did not propagate a NaN yet.
+                    path = directory / _PACKAGE_PATH / "mpi" / "operations.py"
+                    path.write_text(re.sub(r"_propagate_nan\((m..)\)", r"\1", path.read_text()))
                 _create_environment(directory)
                 (directory / "complete").touch()
     except OSError as error:
         raise ConfigurationError(
             f"cannot install the earlier release: {error}. {_ADVICE}"
         ) from error
-    return [str(directory / "bin" / "python"), "-P", "-m", "tideover"]
+    return directory
 
 
 def _find_repository() -> str:

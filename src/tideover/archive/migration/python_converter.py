@@ -1,22 +1,26 @@
 """Converts the checkpoint of a Python job into an import that `python_rank` loads."""
 
+import functools
 import os
 from collections.abc import Iterator, Sequence
 
 import msgspec
 
+from tideover.archive.migration import pinned_loader
 from tideover.archive.migration.converter import Converter, RankResult
 from tideover.archive.migration.obstacles import (
     ConversionError,
-    list_process_obstacles,
+    list_runtime_obstacles,
     list_variable_obstacles,
 )
+from tideover.archive.migration.pinned import locate_package
 from tideover.archive.migration.python_rank import RELEASED_NAME, ReleasedRank
 from tideover.archive.released.manifest import OutputSection
 from tideover.archive.released.piece import PieceReader
 from tideover.filesystem.initial_tables import InitialFile
 from tideover.filesystem.settings import IMPORT_DIRECTORY
 from tideover.job import records
+from tideover.store.base import Bytes
 from tideover.store.checkpoints import Pace
 
 _ROOT_NAME = "output"
@@ -29,10 +33,20 @@ class PythonConverter(Converter):
         return f"{IMPORT_DIRECTORY}/{_ROOT_NAME}"
 
     def check_piece(self, piece: PieceReader) -> None:
-        if obstacles := [*list_variable_obstacles(piece), *list_process_obstacles(piece)]:
+        obstacles = list(list_runtime_obstacles(piece))
+        if not obstacles and any(list_variable_obstacles(piece)) and not self._sources:
+            obstacles = list(list_variable_obstacles(piece))
+        if obstacles:
             raise ConversionError(
                 f"has more than `state` in its checkpoint: {', '.join(obstacles[:4])}"
             )
+
+    @functools.cached_property
+    def _sources(self) -> bytes:
+        """Those of the pinned commit, under `tideover migrate`."""
+        migration = self.settings.migration
+        directory = migration and locate_package(migration.release)
+        return pinned_loader.encode_sources(directory) if directory else b""
 
     def iterate_rank_files(self, piece: PieceReader, pace: Pace) -> Iterator[InitialFile]:
         header, job = piece.header, self.checkpoint.job
@@ -44,17 +58,24 @@ class PythonConverter(Converter):
         ]
         record = records.RankRecord(identities=header.identities, open_files=open_files)
         released = ReleasedRank(
+            job_id=job.job_id,
             seed=job.seed,
+            needs_pinned_loader=any(list_variable_obstacles(piece)),
             generators=header.global_generators,
             until_result=header.until_result,
-            propagates_nan=job.format_version > 1,
+            propagates_nan=job.initial_format_version > 1,
             checks_variables=self.settings.checks_variables,
         )
-        for name, data in (
-            (records.STATE_NAME, piece.state),
-            (records.RECORD_NAME, msgspec.msgpack.encode(record)),
-            (RELEASED_NAME, msgspec.msgpack.encode(released)),
-        ):
+        files: dict[str, Bytes] = {
+            records.STATE_NAME: piece.state,
+            records.RECORD_NAME: msgspec.msgpack.encode(record),
+            RELEASED_NAME: msgspec.msgpack.encode(released),
+        }
+        if released.needs_pinned_loader:
+            files[pinned_loader.SOURCES_NAME] = self._sources
+            files[pinned_loader.VARIABLES_NAME] = piece.variables
+            files[pinned_loader.HEADER_NAME] = msgspec.msgpack.encode(header)
+        for name, data in files.items():
             yield self.upload_file(name.format(rank=header.label.rank), data, pace)
 
     def combine_ranks(self, results: Sequence[RankResult]) -> list[InitialFile]:

@@ -24,9 +24,10 @@ from tideover.archive.migration.generators import (
     has_native_states,
     restore_generators,
 )
+from tideover.archive.migration.pinned_loader import PinnedLoader
 from tideover.checks import Check
 from tideover.errors import ProgramError
-from tideover.filesystem.settings import IMPORT_DIRECTORY
+from tideover.filesystem.settings import IMPORT_DIRECTORY, OUTPUT_DIRECTORY
 from tideover.job.handle import Job, init
 from tideover.job.importing import Import
 from tideover.job.records import RankRecord
@@ -49,11 +50,18 @@ class ReleasedRank(msgspec.Struct, frozen=True, kw_only=True):
         checks_variables: As in `Upgrade`.
     """
 
+    job_id: str
     seed: str
     generators: bytes
     until_result: bool | None
     propagates_nan: bool
     checks_variables: bool
+    needs_pinned_loader: bool
+
+    @property
+    def wraps_steps(self) -> bool:
+        """Whether a check follows the steps."""
+        return self.checks_variables or self.needs_pinned_loader
 
 
 class _RepeatedOutput:
@@ -95,10 +103,14 @@ class _RepeatedOutput:
 
 
 class _Resumption:
-    """Wraps the arguments of `job.run`."""
+    """What lasts from the start of the process to the end of `job.run`."""
 
     def __init__(self, released: ReleasedRank, rank: int) -> None:
         self.released, self.output = released, _RepeatedOutput()
+        self.loader: PinnedLoader | None = None
+        if released.needs_pinned_loader:
+            directory = Path(IMPORT_DIRECTORY)
+            self.loader = PinnedLoader(directory, rank, OUTPUT_DIRECTORY, released.job_id)
         self.seeds = ReleasedSeeds(released.seed, rank)
         self.until: Callable[[Any], object] | None = None
         self.variables: Variables | None = None
@@ -109,12 +121,12 @@ class _Resumption:
         result, self._until_result = self._until_result, None
         return self.until(state) if result is None and self.until else result
 
-    def advance_and_check(
-        self, advance: Callable[[Any, int], object], state: Any, step: int
-    ) -> Any:
+    def run_step(self, advance: Callable[[Any, int], object], state: Any, step: int) -> Any:
         """Check the variables after 1, 2, 4 and so on steps."""
-        result, count = advance(state, step), step + 1 - init().first_step
-        if count > 0 and count & (count - 1) == 0:
+        result = advance(state, step)
+        if self.loader:
+            self.loader.end_step(step)
+        elif (count := step + 1 - init().first_step) & (count - 1) == 0:
             self.check_variables()
         return result
 
@@ -133,6 +145,8 @@ class _ReleasedImport(Import):
     resumption: _Resumption
 
     def run(self, advance: Callable[[Any, int], object], state: object) -> None:
+        if self.resumption.released.wraps_steps:
+            advance = vars(advance)["__wrapped__"]
         try:
             super().run(advance, state)
         except Exception as error:
@@ -144,8 +158,11 @@ class _ReleasedImport(Import):
 
     def prepare(self, advance: Callable[[Any, int], object], state: object) -> None:
         resumption, job, self._origins = self.resumption, init(), StateOrigins()
-        until = resumption.until or (lambda state: None)
-        record_origins(state, self._origins)
+        until, loader = resumption.until or (lambda state: None), resumption.loader
+        if loader:
+            loader.finish_setup(advance, state)
+        else:
+            record_origins(state, self._origins)
         if has_native_states(resumption.released.generators):
             resumption.seeds.seed_numba()
         if self.description.step:
@@ -154,13 +171,19 @@ class _ReleasedImport(Import):
             advance(state, 0)
             job._running_step = None
             self._discards.end_step(functools.partial(shares_memory, state))
-            record_origins(state, self._origins)
+            if not loader:
+                record_origins(state, self._origins)
             until(state)
         resumption.seeds.stop()
         resumption.output.end()
+        if loader:
+            loader.finish_first_step(advance, state)
 
     def load_state(self, state: object, data: memoryview, record: RankRecord) -> None:
-        restore_state(state, data, self._origins, record.identities)
+        if self.resumption.loader:
+            self.resumption.loader.restore(state, data)
+        else:
+            restore_state(state, data, self._origins, record.identities)
 
 
 def _wrap(function: Callable[..., object], original: object) -> Callable[..., object]:
@@ -180,11 +203,13 @@ def _install_resumption(resumption: _Resumption) -> None:
         job: Job, advance: Any, state: Any, step_count: Any = None, *, until: Any = None
     ) -> None:
         resumption.until = until
-        if resumption.released.checks_variables:
-            advance = _wrap(functools.partial(resumption.advance_and_check, advance), advance)
+        if resumption.released.wraps_steps:
+            advance = _wrap(functools.partial(resumption.run_step, advance), advance)
         until = until and _wrap(resumption.call_until, until)
         run_steps(job, advance, state, step_count, until=until)
         resumption.check_variables()
+        if resumption.loader:
+            resumption.loader.finish_steps()
         resumption.until = resumption.variables = None  # They keep the program's objects alive.
 
     _ReleasedImport.resumption = resumption
