@@ -1,12 +1,14 @@
 """Converts a checkpoint of released process images into the files that `forwarding` restores."""
 
 from collections.abc import Iterator, Sequence
+from pathlib import Path
 
 from tideover.archive.migration.converter import Converter, RankResult
 from tideover.archive.migration.obstacles import ConversionError
 from tideover.archive.released.piece import PieceReader
 from tideover.filesystem.initial_tables import InitialFile
 from tideover.forwarding.format import ImageRefusedError, read_index
+from tideover.forwarding.former_paths import redirect_former_paths
 from tideover.forwarding.upgrade import Preparation, prepare_ranks
 from tideover.store.checkpoints import Pace
 
@@ -19,6 +21,9 @@ class ImageConverter(Converter):
         self._prepare_ranks(results)
 
     def iterate_rank_files(self, piece: PieceReader, pace: Pace) -> Iterator[InitialFile]:
+        job, node_directory = self.checkpoint.job, Path(self.settings.files.work_directory)
+        parents = filter(None, (str(node_directory.parent), job.shared_directory))
+        redirect_former_paths(piece.state, job.job_id, parents)
         yield self.upload_file(f"{piece.header.label.rank}/image", piece.state, pace)
 
     def combine_ranks(self, results: Sequence[RankResult]) -> list[InitialFile]:
