@@ -155,9 +155,8 @@ def _check_program(
     released: JobDescription, proposed: JobDescription, settings: NodeSettings
 ) -> None:
     command = (settings.program.target, *settings.program.arguments)
-    known = proposed.identity | {
-        "CPU instruction sets": proposed.cpu_features.get(INSTRUCTION_SET_KEY, "")
-    }
+    _, _, instruction_sets = proposed.cpu_features.get(INSTRUCTION_SET_KEY, "").partition(" ")
+    known = proposed.identity | {"CPU instruction sets": instruction_sets}  # Without the CPU type.
     identity = describe_program(released.identity, command, known)
     if "process images" not in released.identity:
         proposed = replace(proposed, stdin_digest=None)
