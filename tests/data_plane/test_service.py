@@ -10,11 +10,12 @@ import pytest
 
 from tests.data_plane.harness import NO_LIMIT, MpiJob, RankError, run_ranks
 from tests.mpi.harness import MPICH_5, build_program
-from tideover.mpi.calls import NATIVE_ROUTINES
 from tideover.mpi.data_plane.constants import FIRST_NATIVE_ROUTE
 from tideover.mpi.data_plane.state import Route
 from tideover.mpi.hosting.rank import Rank
 from tideover.mpi.hosting.routes import fill_route
+from tideover.mpi.interface.routines import LOCAL_NAMES, ROUTINES
+from tideover.mpi.objects.context import HANDLERS
 from tideover.support.address_space import RUNTIME_ADDRESSES, get_first_runtime_descriptor
 
 PREAMBLE = """
@@ -30,11 +31,12 @@ def create_command(statements):
     return [sys.executable, "-c", PREAMBLE + textwrap.dedent(statements)]
 
 
-def test_every_native_routine_has_a_route():
-    for name in NATIVE_ROUTINES:
+def test_every_routine_has_a_route_or_a_handler():
+    for name in ROUTINES.keys() - LOCAL_NAMES:
         route = Route.create()
         fill_route(route, name)
-        assert route.kind >= FIRST_NATIVE_ROUTE, name
+        has_handler = name in HANDLERS or name.removesuffix("_c") in HANDLERS
+        assert has_handler != (route.kind >= FIRST_NATIVE_ROUTE), name
 
 
 def test_service_imports_no_numpy():

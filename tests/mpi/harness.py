@@ -8,13 +8,14 @@ from typing import NamedTuple
 
 import pytest
 
-from tideover.mpi.interface.abi import MPICH, OPEN_MPI, Abi
+from tideover.mpi.interface.abi import MPICH, OPEN_MPI, STANDARD, Abi
 
 PROGRAMS = Path(__file__).with_name("programs")
 TIMEOUT_SECONDS = 240
 _CI_DIRECTORY = Path(__file__).parents[2] / ".ci"
 _OPEN_MPI_OPTIONS = ("--allow-run-as-root", "--oversubscribe", "--mca", "pml", "ob1")
 _OPEN_MPI_OPTIONS += ("--mca", "btl", "self,sm", "--mca", "mpi_yield_when_idle", "1")
+_OPEN_MPI_OPTIONS += ("--mca", "osc", "^ucx")
 
 
 class Library(NamedTuple):
@@ -32,6 +33,7 @@ class Library(NamedTuple):
 
 
 MPICH_5 = Library("mpich5", Path(sys.prefix), MPICH)
+STANDARD_ABI = Library("standard", Path(sys.prefix), STANDARD)
 MPICH_4 = Library("mpich4", _CI_DIRECTORY / "mpich", MPICH)
 OPEN_MPI_5 = Library("openmpi", _CI_DIRECTORY / "openmpi", OPEN_MPI)
 
@@ -67,7 +69,11 @@ def run_command(library, command, directory=None, environment=None):
 
 def build_program(library, source, directory, *options):
     executable = directory / source.stem
-    compiler = ["mpicc"] if source.suffix == ".c" else ["mpifort", "-ffree-line-length-none"]
+    compiler = (
+        ["mpicc_abi" if library.abi is STANDARD else "mpicc"]
+        if source.suffix == ".c"
+        else ["mpifort", "-ffree-line-length-none"]
+    )
     command = [*compiler, "-w", "-O1", source, *options, "-lm", "-o", executable]
     run_command(library, command, directory)
     return executable

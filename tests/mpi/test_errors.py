@@ -8,6 +8,7 @@ from tests.mpi.harness import (
     MPICH_4,
     MPICH_5,
     OPEN_MPI_5,
+    STANDARD_ABI,
     build_program,
     build_statements,
     use_libraries,
@@ -19,7 +20,13 @@ from tideover.mpi.objects.control_plane import create_control_plane
 @pytest.mark.parametrize(
     ("statement", "message"),
     [
-        ("MPI_Win_fence(0, MPI_WIN_NULL)", "Rank 1 called MPI_Win_fence, which tideover does not"),
+        ("MPI_Comm_join(0, &world)", "Rank 1 called MPI_Comm_join, which tideover does not"),
+        ("MPI_Win_fence(0, MPI_WIN_NULL)", "MPI_Win_fence failed on rank 1 with MPI_ERR_WIN"),
+        (
+            "MPI_Win window; MPI_Win_create(&value, 4, 1, MPI_INFO_NULL, MPI_COMM_SELF, &window);"
+            "MPI_Win_fence(0, window); MPI_Put(&rank, 1, MPI_INT, 0, 1, 1, MPI_INT, window)",
+            "MPI_Put failed on rank 1 with MPI_ERR_RMA_RANGE",
+        ),
         (
             "MPI_Comm_size(MPI_COMM_NULL, &value)",
             "MPI_Comm_size failed on rank 1 with MPI_ERR_COMM",
@@ -48,9 +55,21 @@ from tideover.mpi.objects.control_plane import create_control_plane
             "Rank 1 called MPI_Barrier after MPI_Finalize",
         ),
     ],
-    ids=["refused", "null", "output", "address", "native", "depth", "init", "freed", "finalized"],
+    ids=[
+        "refused",
+        "window",
+        "range",
+        "null",
+        "output",
+        "address",
+        "native",
+        "depth",
+        "init",
+        "freed",
+        "finalized",
+    ],
 )
-@use_libraries(MPICH_5, OPEN_MPI_5)
+@use_libraries(MPICH_5, OPEN_MPI_5, STANDARD_ABI)
 def test_call_stops_the_job(library, statement, message, tmp_path):
     statements = f"if (rank) {{ {statement}; }} if (!rank) pause()"
     with pytest.raises(RankError, match=message):
@@ -59,7 +78,7 @@ def test_call_stops_the_job(library, statement, message, tmp_path):
 
 @use_libraries(MPICH_5, OPEN_MPI_5)
 def test_routine_that_is_imported_and_never_called_stops_nothing(library, tmp_path):
-    statements = 'if (rank > 5) MPI_Win_fence(0, MPI_WIN_NULL); puts("done")'
+    statements = 'if (rank > 5) MPI_Comm_join(0, &world); puts("done")'
     assert run_ranks([build_statements(library, tmp_path, statements)], 2) == ["done\n"] * 2
 
 

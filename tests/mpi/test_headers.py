@@ -8,6 +8,7 @@ from tests.mpi.harness import (
     MPICH_4,
     MPICH_5,
     OPEN_MPI_5,
+    STANDARD_ABI,
     build_program,
     run_command,
     use_libraries,
@@ -22,6 +23,7 @@ MISSING_NAMES = {
     "mpich4": {"2COMPLEX", "2DOUBLE_COMPLEX", "C_FLOAT16", "BFLOAT16", "ERR_ABI"}
     | {"INTEGER16", "REAL2", "COMPLEX4", *(f"LOGICAL{size}" for size in (1, 2, 4, 8, 16))},
     "openmpi": {"INTEGER16", "REAL2", "COMPLEX4", "LB", "UB"},
+    "standard": set(),
 }
 
 
@@ -43,12 +45,12 @@ def list_symbols(*paths):
     return names
 
 
-@use_libraries(MPICH_5, MPICH_4, OPEN_MPI_5)
+@use_libraries(MPICH_5, MPICH_4, OPEN_MPI_5, STANDARD_ABI)
 def test_integers_are_those_of_the_header(library, tmp_path):
-    expected = library.abi.integers | {
-        name: getattr(abi, name)
-        for name in ("UNDEFINED", "IDENT", "CONGRUENT", "SIMILAR", "UNEQUAL")
-    }
+    expected = library.abi.integers | {"UNDEFINED": abi.UNDEFINED}
+    if library.abi is abi.STANDARD:
+        handles = (item for item in abi.PREDEFINED_HANDLES if item.standard_handle)
+        expected |= {item.name: item.standard_handle for item in handles}
     if library.abi is abi.MPICH:
         expected |= {f"ERR_{item.name}": item.value for item in abi.ErrorClass} | abi.HANDLES
     expected = {
@@ -81,7 +83,7 @@ def get_expected_pattern(routine, parameter):
     wide = "MPI_(Count|Aint|Offset)"
     patterns = {"count": wide if routine.is_large else "int", "aint": wide, "oldaint": wide}
     patterns |= {"type": "MPI_Datatype", "string": "char", "weights": "int"}
-    patterns |= dict.fromkeys(("int", "rank", "index"), "int")
+    patterns |= dict.fromkeys(("int", "rank", "index", "tag", "lock", "assertion"), "int")
     patterns |= dict.fromkeys(("buffer", "location", "address", "value", "oldvalue"), "void")
     pattern = patterns.get(parameter.kind, f"MPI_{parameter.kind.capitalize()}")
     if parameter.kind == "pointer" or routine.name.endswith(("get_attr", "Attr_get")):
@@ -103,7 +105,7 @@ def test_signatures_are_those_of_the_header(library, tmp_path):
         assert re.fullmatch(pattern, prototypes[routine.name]), routine.name
 
 
-@use_libraries(MPICH_5, MPICH_4, OPEN_MPI_5)
+@use_libraries(MPICH_5, MPICH_4, OPEN_MPI_5, STANDARD_ABI)
 def test_client_defines_every_public_symbol(library):
     paths = [library.prefix / "lib" / soname for soname in library.abi.sonames]
     symbols = list_symbols(*filter(lambda path: path.exists(), paths))

@@ -1,24 +1,22 @@
 """Programs give the same results as on the library that they were linked with."""
 
 import sys
-from pathlib import Path
 
 import pytest
 
 from tests.data_plane.harness import run_ranks
+from tests.harness.driver import COLLECTIVE_VARIABLES
 from tests.mpi.harness import (
     MPICH_4,
     MPICH_5,
     OPEN_MPI_5,
     PROGRAMS,
+    STANDARD_ABI,
     build_program,
     run_reference,
     use_libraries,
 )
 from tideover.mpi.objects.control_plane import RankControlPlane
-from tideover.rank.compiled.environment import COLLECTIVE_VARIABLES
-
-MODELS = Path(__file__).parents[1] / "compiled" / "models"
 
 
 def read_results(library, directory, rank):
@@ -28,7 +26,7 @@ def read_results(library, directory, rank):
     return lines
 
 
-def compare_with_library(library, command, rank_count, directory):
+def compare_with_library(library, command, rank_count, directory, cut_seconds=None):
     reference_directory = directory / "reference"
     reference_directory.mkdir()
     run_reference(library, command, rank_count, reference_directory, COLLECTIVE_VARIABLES)
@@ -37,6 +35,7 @@ def compare_with_library(library, command, rank_count, directory):
         command,
         rank_count,
         min(2, rank_count),
+        cut_seconds=cut_seconds,
         environment=library.environment,
         working_directory=directory,
     )
@@ -54,9 +53,9 @@ def compare_with_library(library, command, rank_count, directory):
 
 
 @pytest.mark.parametrize(("name", "rank_count"), [("calls.c", 4), ("answers.c", 2)])
-@use_libraries(MPICH_5, OPEN_MPI_5)
+@use_libraries(MPICH_5, OPEN_MPI_5, STANDARD_ABI)
 def test_c_program(library, name, rank_count, tmp_path):
-    executable = build_program(library, MODELS / name, tmp_path)
+    executable = build_program(library, PROGRAMS / name, tmp_path)
     compare_with_library(library, [executable], rank_count, tmp_path)
 
 
@@ -64,7 +63,7 @@ def test_c_program(library, name, rank_count, tmp_path):
 @use_libraries(MPICH_4, OPEN_MPI_5)
 def test_fortran_program(library, binding, tmp_path):
     options = f"-D{binding}", "-fallow-argument-mismatch"
-    executable = build_program(library, MODELS / "bindings.F90", tmp_path, *options)
+    executable = build_program(library, PROGRAMS / "bindings.F90", tmp_path, *options)
     compare_with_library(library, [executable], 3, tmp_path)
 
 
@@ -112,9 +111,26 @@ def test_objects_of_mpi4py(library, tmp_path, monkeypatch):
     compare_with_library(library, [sys.executable, PROGRAMS / "objects.py"], 4, tmp_path)
 
 
+@pytest.mark.parametrize(
+    ("name", "rank_count"),
+    [("files", 3), ("intercommunicators", 5), ("windows", 3), ("corner_cases", 2)],
+)
 @use_libraries(MPICH_5, OPEN_MPI_5)
-def test_file_routines(library, tmp_path):
-    compare_with_library(library, [sys.executable, PROGRAMS / "files.py"], 3, tmp_path)
+def test_python_program_whose_engines_are_replaced(library, name, rank_count, tmp_path):
+    command = [sys.executable, PROGRAMS / f"{name}.py"]
+    compare_with_library(library, command, rank_count, tmp_path, cut_seconds=0.05)
+
+
+@pytest.mark.parametrize("rank_count", [1, 3])
+@use_libraries(MPICH_5)
+def test_calls_of_the_manual(library, rank_count, tmp_path):
+    command = [sys.executable, PROGRAMS / "python_calls.py"]
+    compare_with_library(library, command, rank_count, tmp_path)
+
+
+@use_libraries(MPICH_5)
+def test_random_calls(library, tmp_path):
+    compare_with_library(library, [sys.executable, PROGRAMS / "random_calls.py", 3], 4, tmp_path)
 
 
 @use_libraries(MPICH_4)

@@ -4,33 +4,12 @@ Both sides see only MPICH's C interface: its handles as signed 32-bit values, it
 classes and `MPI_Status`. The client converts those of other bindings.
 """
 
+from collections.abc import Sequence
 from typing import Protocol
 
 from msgspec import Struct
 
 from tideover.mpi.data_plane.constants import Element as Element
-
-_COLLECTIVES = (
-    *("Barrier", "Bcast", "Gather", "Gatherv", "Scatter", "Scatterv", "Allgather", "Allgatherv"),
-    *("Alltoall", "Alltoallv", "Alltoallw", "Reduce", "Allreduce", "Scan", "Exscan"),
-    *("Reduce_scatter", "Reduce_scatter_block", "Neighbor_allgather", "Neighbor_allgatherv"),
-    *("Neighbor_alltoall", "Neighbor_alltoallv", "Neighbor_alltoallw"),
-)
-_TRANSFERS = ("Send", "Rsend", "Bsend", "Ssend", "Recv")
-# The routines that the engine runs, also with the suffix "_c". All others have a handler.
-NATIVE_ROUTINES = frozenset(
-    (
-        *_COLLECTIVES,
-        *_TRANSFERS,
-        *(f"I{name.lower()}" for name in (*_COLLECTIVES, *_TRANSFERS)),
-        *(f"{name}_init" for name in (*_COLLECTIVES, *_TRANSFERS)),
-        *("Sendrecv", "Sendrecv_replace", "Isendrecv", "Isendrecv_replace"),
-        *("Probe", "Iprobe", "Mprobe", "Improbe", "Mrecv", "Imrecv"),
-        *("Wait", "Waitall", "Waitany", "Waitsome", "Test", "Testall", "Testany", "Testsome"),
-        *("Start", "Startall", "Cancel", "Request_free", "Request_get_status"),
-        *("Get_count", "Pack", "Unpack", "Reduce_local", "Set_step", "Set_step_count", "Wait_step"),
-    )
-)
 
 
 class CommunicatorDescriptor(Struct, frozen=True):
@@ -41,6 +20,7 @@ class CommunicatorDescriptor(Struct, frozen=True):
         members: The world rank of each rank.
         sources: The neighbours of a topology as ranks or MPI_PROC_NULL, or None without one.
         receive_order: The indices of `sources`, in the order in which a repeated one sends.
+        remote_members: The other group of an intercommunicator.
     """
 
     context: int
@@ -48,6 +28,7 @@ class CommunicatorDescriptor(Struct, frozen=True):
     sources: tuple[int, ...] | None = None
     destinations: tuple[int, ...] = ()
     receive_order: tuple[int, ...] = ()
+    remote_members: tuple[int, ...] = ()
 
 
 class DatatypeDescriptor(Struct, frozen=True):
@@ -116,8 +97,15 @@ class Call(Protocol):
         0 selects the queries without inputs. A pending request keeps the descriptors that it uses.
         """
 
-    def create_request(self) -> int:
-        """Return the handle of a new request that is complete."""
+    def create_request(self, byte_count: int = 0) -> int:
+        """Return the handle of a new request that is complete. Its status has `byte_count`."""
+
+    def add_window(
+        self, handle: int, communicator: int, base: int, sizes: Sequence[int], units: Sequence[int]
+    ) -> None:
+        """`communicator` is the window's own. `sizes` and `units` are those of each rank."""
+
+    def remove_window(self, handle: int) -> None: ...
 
 
 class Scratch(Struct, frozen=True):
@@ -133,7 +121,7 @@ class Cached(Struct):
 
 
 class Invoke(Struct):
-    """Run one of `NATIVE_ROUTINES`, and then the next stage. Its error calls no error handler."""
+    """Run a routine of the engine, and then the next stage. Its error calls no error handler."""
 
     name: str
     arguments: tuple[int | Scratch, ...]

@@ -61,6 +61,52 @@ def transfer_bytes():
     write_result(os.path.exists("bytes"))
 
 
+def transfer_without_blocking():
+    file, buffer = MPI.File.Open(world, "later", MPI.MODE_CREATE | MPI.MODE_RDWR), bytearray(4)
+    file.Preallocate(8 * size)
+    file.Preallocate(1)
+    file.Set_view(8 * rank)
+    requests = [file.Iwrite_all(bytes([rank] * 2)), file.Iwrite_at(2, bytes([9, rank]))]
+    MPI.Request.Waitall(requests, statuses := [MPI.Status(), MPI.Status()])
+    file.Write_at_all_begin(4, data := bytes([rank + 5] * 4))
+    file.Write_at_all_end(data, status)
+    write_result([item.Get_count() for item in (*statuses, status)], file.Get_position())
+    write_content(file, "later")
+    file.Iread(buffer).Wait(status)
+    write_result(buffer, status.Get_count())
+    file.Read_all_begin(buffer)
+    file.Read_all_end(buffer, status)
+    write_result(buffer, file.Get_position())
+    file.Close()
+
+
+def transfer_at_shared_pointer():
+    file, buffer = MPI.File.Open(world, "log", MPI.MODE_CREATE | MPI.MODE_RDWR), bytearray(2)
+    file.Set_atomicity(True)
+    file.Write_ordered(bytes([rank + 1] * (rank + 1)), status)
+    write_result(status.Get_count(), file.atomicity)
+    write_content(file, "log")
+    start = file.Get_position_shared()
+    world.Barrier()
+    for index in range(10):
+        file.Write_shared(bytes([rank, index]))
+    file.Sync()
+    world.Barrier()
+    write_result(start, file.Get_position_shared())
+    world.Barrier()
+    file.Seek_shared(-20 * size, MPI.SEEK_CUR)
+    records = []
+    for _ in range(10):
+        file.Iread_shared(buffer).Wait()
+        records.append(buffer.hex())
+    write_result(sorted(world.allreduce(records)))
+    file.Set_view(1)
+    file.Read_ordered_begin(buffer)
+    file.Read_ordered_end(buffer)
+    write_result(buffer if rank < 2 else None)
+    file.Close()
+
+
 def write_errors():
     write_outcome("missing", MPI.File.Open, world, "missing")
     write_outcome(
@@ -85,4 +131,7 @@ def write_errors():
 
 transfer_through_views()
 transfer_bytes()
+if not IS_OPEN_MPI:  # Both of its components hang or crash in these.
+    transfer_without_blocking()
+    transfer_at_shared_pointer()
 write_errors()

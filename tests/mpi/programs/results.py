@@ -3,6 +3,7 @@
 from mpi4py import MPI
 
 IS_OPEN_MPI = MPI.PROC_NULL == -2
+IS_TIDEOVER = MPI.Get_library_version().startswith("tideover")
 _FILE = open(f"result.{MPI.COMM_WORLD.rank}", "w", buffering=1)  # noqa: SIM115
 
 

@@ -8,6 +8,7 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -166,4 +167,34 @@ int tideover_call(const char *name, int64_t binding, const int64_t *arguments, i
     call.key = (int64_t)name, call.name = name, call.binding = binding;
     call.arguments = arguments, call.argument_count = argument_count, call.stage = 0;
     return (int)run_call(&call);
+}
+
+enum { IDLE_RESULT, ACTIVE_RESULT, NO_WINDOW_RESULT };
+enum { MIN_PAUSE_NANOSECONDS = 15625, MAX_PAUSE_NANOSECONDS = 2000000, NO_WINDOW_NANOSECONDS = 50000000 };
+enum { MAX_SKIPPED_COUNT = 8 };
+
+/* Polls while the program computes. A thread that waits in the engine serves the windows itself,
+   but one that only makes short calls does not. */
+static void *serve_windows(void *unused) {
+    for (long pause = MIN_PAUSE_NANOSECONDS, skipped_count = 0;;) {
+        nanosleep(&(struct timespec){.tv_nsec = pause}, NULL);
+        int result = IDLE_RESULT;
+        if (!client.entered_count || ++skipped_count > MAX_SKIPPED_COUNT)
+            result = tideover_call("Serve_windows", 0, NULL, 0), skipped_count = 0;
+        if (result == IDLE_RESULT) pause = pause < MAX_PAUSE_NANOSECONDS ? 2 * pause : MAX_PAUSE_NANOSECONDS;
+        else pause = result == ACTIVE_RESULT ? MIN_PAUSE_NANOSECONDS : NO_WINDOW_NANOSECONDS;
+    }
+}
+
+int tideover_start_progress(void) {
+    static _Atomic int is_started;
+    if (atomic_exchange(&is_started, 1)) return 0;
+    pthread_t thread;
+    sigset_t all_signals, previous_signals; /* The thread must not get the program's signals. */
+    sigfillset(&all_signals);
+    pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+    int error = pthread_create(&thread, NULL, serve_windows, NULL);
+    pthread_sigmask(SIG_SETMASK, &previous_signals, NULL);
+    is_started = !error;
+    return error;
 }

@@ -10,4 +10,7 @@
    with every scalar and handle sign-extended. `binding` is passed on to the routine's handler. */
 int tideover_call(const char *name, int64_t binding, const int64_t *arguments, int argument_count);
 
+/* Starts the thread that serves windows, unless it runs. Returns 0 or an error number. */
+int tideover_start_progress(void);
+
 #endif

@@ -41,7 +41,7 @@ def compute_bucket(kind: int, first: int, second: int, third: int, fourth: int) 
 
 
 @native
-def _find_value(plane: Plane, kind: int, first: int, second: int, third: int, fourth: int) -> int:
+def find_value(plane: Plane, kind: int, first: int, second: int, third: int, fourth: int) -> int:
     entry = plane.buckets[compute_bucket(kind, first, second, third, fourth)]
     while entry:
         key = entry.key
@@ -54,7 +54,7 @@ def _find_value(plane: Plane, kind: int, first: int, second: int, third: int, fo
 
 @native
 def _fetch_value(plane: Plane, kind: int, first: int, second: int, third: int, fourth: int) -> int:
-    value = _find_value(plane, kind, first, second, third, fourth)
+    value = find_value(plane, kind, first, second, third, fourth)
     if value:
         return value
     key = plane.missing_key
@@ -76,7 +76,7 @@ def check_pointer(plane: Plane, call: Call, index: int) -> None:
 
 @native
 def find_route(plane: Plane, call: Call) -> Route:
-    route = _find_value(plane, ROUTE_KEY, call.key, 0, 0, 0)
+    route = find_value(plane, ROUTE_KEY, call.key, 0, 0, 0)
     if not route:
         plane.missing_key.kind, plane.missing_key.first = ROUTE_KEY, call.key
         route = ask_supervisor(plane, CACHE_REQUEST, call.name)
@@ -131,7 +131,7 @@ def repeat_query(plane: Plane, call: Call, route: Route) -> bool:
     first = arguments[0] if count > 0 else 0
     second = arguments[1] if count > 1 else 0
     third = arguments[2] if count > 2 else 0
-    words = Int64Array(_find_value(plane, route, first, second, third, call.binding))
+    words = Int64Array(find_value(plane, route, first, second, third, call.binding))
     if not words:
         return False
     index = 1

@@ -7,7 +7,11 @@ CLIENT_VERSION = 1
 RETURN_RESULT, RUN_CALLBACK, ENTER_AGAIN = range(3)
 # The values of `Call.stage`.
 START_STAGE, WAIT_STAGE, HANDLER_STAGE, BOUNDARY_STAGE, RETURN_STAGE = range(5)
-FLUSH_STAGE, FINAL_BARRIER_STAGE = range(5, 7)
+FLUSH_STAGE, FINAL_BARRIER_STAGE, REQUEST_CALLBACK_STAGE = range(5, 8)
+# The bits of `RequestCallbacks.actions`.
+QUERY_ACTION, FREE_ACTION, CANCEL_ACTION, IS_COMPLETE = 1, 2, 4, 8
+# The results of the progress thread's call.
+IDLE_RESULT, ACTIVE_RESULT, NO_WINDOW_RESULT = range(3)
 
 
 class Client(Structure):
@@ -83,3 +87,12 @@ class Status(Structure):
 
 
 STATUS_SIZE = 20
+
+
+class RequestCallbacks(Structure):
+    """Those of a generalized request, in the program's heap. The function `run` takes a list."""
+
+    run: int
+    next: "RequestCallbacks"
+    actions: int
+    status: Status

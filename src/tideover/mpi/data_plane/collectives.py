@@ -21,9 +21,12 @@ from tideover.mpi.data_plane.cache import (
 )
 from tideover.mpi.data_plane.client import Call
 from tideover.mpi.data_plane.constants import (
+    BETWEEN_GROUPS,
     EQUAL_FORM,
     IN_PLACE,
     NEIGHBOR_EXCHANGE,
+    NO_ALGORITHM,
+    ROOT,
     ROOT_ERROR,
     SIZE_ERROR,
     TOPOLOGY_ERROR,
@@ -51,7 +54,7 @@ from tideover.transport.engine.schedules import (
     set_buffers,
 )
 from tideover.transport.engine.state import Collective, Plan
-from tideover.transport.messages import CALL_CODES
+from tideover.transport.messages import CALL_CODES, PROC_NULL
 
 _BARRIER_CODE = CALL_CODES["Barrier"]
 
@@ -73,9 +76,17 @@ _SIDE_SIZE = get_size(_Side)
 
 
 @native
+def is_between_groups(call: Call, communicator: Communicator) -> bool:
+    """A handler's collective on an intercommunicator treats both groups as one."""
+    return communicator.peer_count != communicator.transport.size and call.key >= 0
+
+
+@native
 def check_root(plane: Plane, communicator: Communicator, root: int) -> None:
-    if communicator and not 0 <= root < communicator.transport.size:
-        set_error(plane, ROOT_ERROR, root)
+    if communicator and not 0 <= root < communicator.peer_count:
+        is_inter = communicator.peer_count != communicator.transport.size
+        if not is_inter or (root != ROOT and root != PROC_NULL):
+            set_error(plane, ROOT_ERROR, root)
 
 
 @native
@@ -98,21 +109,33 @@ def prepare_barrier(plane: Plane, communicator: Communicator) -> Request:
 
 
 @native
+def prepare_absence(plane: Plane, communicator: Communicator, route: Route) -> Request:
+    """A rank that passes MPI_PROC_NULL as the root only counts the call."""
+    request = create_request(plane, communicator)
+    plan = find_plan(plane, communicator, NO_ALGORITHM, TREE_ORDER, VECTOR_CLASS, 0)
+    add_collective(plane, request, plan, pack_call(route.call_code, -1, -1, -1), -1)
+    return request
+
+
+@native
 def prepare_broadcast(plane: Plane, call: Call, route: Route) -> Request:
     """(buffer, count, datatype, root, communicator, ...)"""
     arguments = call.arguments
     count, root, communicator = arguments[1], arguments[3], find_communicator(plane, arguments[4])
-    datatype = find_buffer_datatype(plane, arguments[0], count, arguments[2])
     check_root(plane, communicator, root)
+    if root == PROC_NULL and not plane.error:
+        return prepare_absence(plane, communicator, route)
+    datatype = find_buffer_datatype(plane, arguments[0], count, arguments[2])
     if plane.error:
         return Request(0)
     request, size = create_request(plane, communicator), count * datatype.size
-    use = READS if root == communicator.transport.rank else WRITES
+    is_inter = is_between_groups(call, communicator)
+    use = READS if root == (ROOT if is_inter else communicator.transport.rank) else WRITES
     address = stage_buffer(request, arguments[0], count, datatype, use)
-    plan = find_plan(plane, communicator, BROADCAST, TREE_ORDER, classify_size(size), root)
-    collective = add_collective(
-        plane, request, plan, pack_call(route.call_code, -1, -1, root), size
-    )
+    algorithm = BROADCAST + BETWEEN_GROUPS * is_inter
+    plan = find_plan(plane, communicator, algorithm, TREE_ORDER, classify_size(size), root)
+    signature = pack_call(route.call_code, -1, -1, -1 if is_inter else root)
+    collective = add_collective(plane, request, plan, signature, size)
     set_buffers(collective, address, address, size, 1)
     return request
 
@@ -195,9 +218,20 @@ def prepare_movement(plane: Plane, call: Call, route: Route) -> Request:
         set_error(plane, TOPOLOGY_ERROR, communicator.handle)
     if plane.error:
         return Request(0)
+    if is_rooted and root == PROC_NULL:
+        return prepare_absence(plane, communicator, route)
     rank, size = communicator.transport.rank, communicator.transport.size
-    input_use, output_use = READS, WRITES
-    if algorithm == NEIGHBOR_EXCHANGE:
+    input_use, output_use, is_inter = READS, WRITES, is_between_groups(call, communicator)
+    if is_inter:
+        size, is_scatter = communicator.peer_count, algorithm == SCATTER
+        if not is_rooted or is_scatter == (root == ROOT):
+            _parse_side(
+                plane, call, route, inputs, 0, size if is_scatter or algorithm == ALLTOALL else 1
+            )
+        if not is_rooted or is_scatter != (root == ROOT):
+            _parse_side(plane, call, route, outputs, output_index, 1 if is_scatter else size)
+        algorithm += BETWEEN_GROUPS
+    elif algorithm == NEIGHBOR_EXCHANGE:
         _parse_side(plane, call, route, inputs, 0, communicator.destination_count)
         _parse_side(plane, call, route, outputs, output_index, communicator.source_count)
     elif algorithm == SCATTER:
@@ -219,14 +253,14 @@ def prepare_movement(plane: Plane, call: Call, route: Route) -> Request:
             input_use |= COPIES
         elif not plane.error:
             _select_block(inputs, outputs, route, rank)
-    is_vector = max(inputs.form, outputs.form) >= VECTOR_FORM or algorithm == NEIGHBOR_EXCHANGE
+    is_vector = max(inputs.form, outputs.form) >= VECTOR_FORM or algorithm >= NEIGHBOR_EXCHANGE
     block_size = -1 if is_vector or plane.error else _measure_block(plane, inputs, outputs)
     if plane.error:
         return Request(0)
     request = create_request(plane, communicator)
     size_class = VECTOR_CLASS if is_vector else classify_size(block_size)
-    plan = find_plan(plane, communicator, algorithm, TREE_ORDER, size_class, max(root, 0))
-    signature = pack_call(route.call_code, -1, -1, root)
+    plan = find_plan(plane, communicator, algorithm, TREE_ORDER, size_class, root)
+    signature = pack_call(route.call_code, -1, -1, -1 if is_inter else root)
     collective = add_collective(plane, request, plan, signature, block_size)
     if is_vector:
         _stage_blocks(plane, request, route, inputs, 0, input_use)
@@ -258,11 +292,12 @@ def _stage_side(request: Request, side: _Side, use: int) -> int:
 def _stage_blocks(
     plane: Plane, request: Request, route: Route, side: _Side, first_block: int, use: int
 ) -> None:
+    has_sources = route.variant == NEIGHBOR_EXCHANGE and use == WRITES
     for index in range(side.block_count):
         count, address, size = _get_count(side, route, index), 0, 0
-        if count:
+        if count and not (has_sources and request.communicator.sources[index] == PROC_NULL):
             datatype = _get_datatype(plane, side, index)
             address, size = _get_address(side, route, datatype, index), count * datatype.size
-            # A block keeps its content where no message, or a shorter one, arrives.
+            # A block keeps its content beyond a shorter message.
             address = stage_buffer(request, address, count, datatype, use | READS)
         set_block(request.collective.blocks[first_block + index], address, size, True)

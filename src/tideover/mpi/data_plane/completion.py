@@ -4,12 +4,15 @@ A `try_` function returns whether the call has ended, which a test always has.
 """
 
 from tideover.mpi.data_plane.cache import check_pointer, set_error
-from tideover.mpi.data_plane.client import STATUS_SIZE, Call, Status
+from tideover.mpi.data_plane.client import CANCEL_ACTION, IS_COMPLETE, STATUS_SIZE, Call, Status
 from tideover.mpi.data_plane.constants import (
     COUNT_ERROR,
     ERR_TRUNCATE,
+    FIRST_REQUEST,
+    GENERALIZED_REQUEST,
     OPEN_MPI_BINDING,
     RECEIVE_MODE,
+    REQUEST_ERROR,
     REQUEST_NULL,
     STATUS_ERROR,
     STATUS_IGNORE,
@@ -19,16 +22,20 @@ from tideover.mpi.data_plane.constants import (
 )
 from tideover.mpi.data_plane.requests import (
     abandon_request,
+    create_request,
     deliver_results,
     discard_message,
     find_request,
+    finish_orphans,
     finish_request,
+    get_request,
     is_complete,
     is_truncated,
+    queue_callback,
     set_empty_status,
     set_status_error,
 )
-from tideover.mpi.data_plane.state import Plane, Request, Route
+from tideover.mpi.data_plane.state import Communicator, Plane, Request, Route
 from tideover.native.functions import native
 from tideover.native.structures import Int32Array
 from tideover.transport.engine.matching import cancel_receive
@@ -77,7 +84,7 @@ def _finish_listed_request(plane: Plane, request: Request, handle: int, status: 
 
 @native
 def _get_status(statuses: int, index: int) -> Status:
-    return Status(statuses + index * STATUS_SIZE if statuses > STATUS_IGNORE else 0)
+    return Status(statuses + index * STATUS_SIZE if statuses > STATUS_IGNORE else statuses)
 
 
 @native
@@ -228,6 +235,9 @@ def cancel_request(plane: Plane, call: Call, handle: int) -> None:
     request, engine = find_request(plane, handle), plane.engine
     if not request or not request.is_active:
         return
+    if request.mode == GENERALIZED_REQUEST:
+        queue_callback(request, CANCEL_ACTION | IS_COMPLETE * request.count)
+        return
     if request.mode == RECEIVE_MODE:
         is_cancelled = bool(request.receive) and cancel_receive(engine, request.receive)
     else:
@@ -248,3 +258,25 @@ def free_request(plane: Plane, handles: Int32Array) -> None:
     if request:
         handles[0] = REQUEST_NULL
         abandon_request(plane, request)
+
+
+@native
+def start_generalized_request(plane: Plane, call: Call) -> None:
+    """(callbacks, request)"""
+    check_pointer(plane, call, 1)
+    if not plane.error:
+        request = create_request(plane, Communicator(0))
+        request.mode, request.address = GENERALIZED_REQUEST, call.arguments[0]
+        Int32Array(call.arguments[1])[0] = request.handle
+
+
+@native
+def complete_generalized_request(plane: Plane, handle: int) -> None:
+    """The program may have freed the request."""
+    is_known = 0 <= handle - FIRST_REQUEST < plane.request_count
+    request = get_request(plane, handle) if is_known else Request(0)
+    if request and request.is_used and request.mode == GENERALIZED_REQUEST:
+        request.count = 1
+        finish_orphans(plane)
+    else:
+        set_error(plane, REQUEST_ERROR, handle)

@@ -13,11 +13,15 @@ from tideover.mpi.data_plane.cache import (
     repeat_query,
 )
 from tideover.mpi.data_plane.client import (
+    ACTIVE_RESULT,
     BOUNDARY_STAGE,
     ENTER_AGAIN,
     FINAL_BARRIER_STAGE,
     FLUSH_STAGE,
     HANDLER_STAGE,
+    IDLE_RESULT,
+    NO_WINDOW_RESULT,
+    REQUEST_CALLBACK_STAGE,
     RETURN_RESULT,
     RETURN_STAGE,
     RUN_CALLBACK,
@@ -25,6 +29,7 @@ from tideover.mpi.data_plane.client import (
     WAIT_STAGE,
     Call,
     Client,
+    RequestCallbacks,
     Status,
 )
 from tideover.mpi.data_plane.collectives import (
@@ -34,8 +39,10 @@ from tideover.mpi.data_plane.collectives import (
 )
 from tideover.mpi.data_plane.completion import (
     cancel_request,
+    complete_generalized_request,
     finish_single_request,
     free_request,
+    start_generalized_request,
     try_get_status,
     try_wait,
     try_wait_for_list,
@@ -52,6 +59,7 @@ from tideover.mpi.data_plane.progress import (
     advance_wait,
     notify_sleepers,
     poll_briefly,
+    poll_once,
     serve_events,
 )
 from tideover.mpi.data_plane.reductions import (
@@ -75,6 +83,8 @@ from tideover.mpi.data_plane.transfers import (
     start_transfer,
     try_probe,
 )
+from tideover.mpi.data_plane.window_accesses import start_access
+from tideover.mpi.data_plane.window_epochs import start_synchronization, try_synchronization
 from tideover.native import libc
 from tideover.native.functions import allocate_on_stack, callback, external, fence_memory, native
 from tideover.native.heap import get_heap, select_heap
@@ -131,6 +141,9 @@ def enter_engine(call: Call) -> int:
 @native
 def _continue_call(plane: Plane, call: Call, route: Route) -> int:
     is_resumed = call.stage != START_STAGE
+    if call.stage == REQUEST_CALLBACK_STAGE:
+        call.result = call.callback_result
+        return RETURN_RESULT
     if call.stage == START_STAGE and route.kind < constants.FIRST_NATIVE_ROUTE:
         call.stage = HANDLER_STAGE
     if call.stage == HANDLER_STAGE:
@@ -150,6 +163,10 @@ def _continue_call(plane: Plane, call: Call, route: Route) -> int:
     action = RETURN_RESULT
     if call.stage != RETURN_STAGE:
         action = _wait_for_call(plane, call, route, is_resumed)
+    callbacks, plane.due_callbacks = plane.due_callbacks, RequestCallbacks(0)
+    if callbacks and not plane.error:
+        call.callback, call.callback_arguments.first = callbacks.run, callbacks
+        call.stage, action = REQUEST_CALLBACK_STAGE, RUN_CALLBACK
     if action == RETURN_RESULT and plane.error:
         call.stage = HANDLER_STAGE
         return _run_handler(plane, call, constants.ERROR_REQUEST)
@@ -190,6 +207,19 @@ def _start_call(plane: Plane, call: Call, route: Route) -> None:
         Int32Array(arguments[1])[0] = _set_step(plane, arguments[0])
     elif kind == constants.STEP_ROUTE:
         call.stage = BOUNDARY_STAGE
+    elif kind == constants.EPOCH_ROUTE:
+        if start_synchronization(plane, call, route):
+            call.stage = WAIT_STAGE
+            poll_once(plane, True)
+    elif kind == constants.PROGRESS_ROUTE:
+        is_active = plane.window_count > 0 and poll_briefly(plane, True)
+        call.result = (
+            ACTIVE_RESULT if is_active else IDLE_RESULT if plane.window_count else NO_WINDOW_RESULT
+        )
+    elif kind == constants.GENERALIZED_START_ROUTE:
+        start_generalized_request(plane, call)
+    elif kind == constants.GENERALIZED_END_ROUTE:
+        complete_generalized_request(plane, arguments[0])
     elif kind == constants.START_ALL_ROUTE:
         if arguments[0]:
             check_pointer(plane, call, 1)
@@ -216,6 +246,9 @@ def _start_communication(plane: Plane, call: Call, route: Route) -> None:
         request = start_exchange(plane, call, route)
     elif kind == constants.MATCHED_RECEIVE_ROUTE:
         request = start_matched_receive(plane, call)
+    elif kind == constants.ACCESS_ROUTE:
+        request = start_access(plane, call, route)
+        poll_once(plane, False)
     elif kind == constants.REDUCTION_ROUTE:
         request = prepare_reduction(plane, call, route)
     elif kind == constants.BROADCAST_ROUTE:
@@ -263,7 +296,7 @@ def _wait_for_call(plane: Plane, call: Call, route: Route, is_resumed: bool) -> 
     wait, reported_wake_count, action = Wait(allocate_on_stack(_WAIT_SIZE)), -1, RETURN_RESULT
     wait.idle_start_time, wait.is_draining = (
         0,
-        constants.PROBE_ROUTE <= route.kind <= constants.MATCHED_PROBE_ROUTE,
+        constants.EPOCH_ROUTE <= route.kind <= constants.MATCHED_PROBE_ROUTE,
     )
     has_waited = False
     while True:
@@ -298,6 +331,8 @@ def _try_call(plane: Plane, call: Call, route: Route) -> bool:
     kind = route.kind
     if kind == constants.PROBE_ROUTE or kind == constants.MATCHED_PROBE_ROUTE:
         return try_probe(plane, call, route)
+    if kind == constants.EPOCH_ROUTE:
+        return try_synchronization(plane, call, route)
     if kind == constants.GET_STATUS_ROUTE:
         return try_get_status(plane, call)
     if kind == constants.WAIT_ROUTE:

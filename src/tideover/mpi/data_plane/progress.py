@@ -24,6 +24,7 @@ from tideover.mpi.data_plane.control import (
 from tideover.mpi.data_plane.reductions import combine_blocks
 from tideover.mpi.data_plane.requests import finish_orphans, release_acknowledgements
 from tideover.mpi.data_plane.state import Plane
+from tideover.mpi.data_plane.window_targets import serve_windows
 from tideover.native import libc
 from tideover.native.functions import allocate_on_stack, native, pause_processor
 from tideover.native.structures import Int32Array, Structure
@@ -89,6 +90,7 @@ def serve_events(plane: Plane) -> bool:
 @native
 def _finish_poll(plane: Plane, has_moved: bool) -> bool:
     has_moved |= serve_events(plane)
+    has_moved |= serve_windows(plane)
     if has_moved:
         withdraw_blocked_report(plane)
     if plane.handled_wake_count != plane.wake_count:

@@ -23,12 +23,20 @@ from tideover.mpi.data_plane.cache import (
     set_error,
 )
 from tideover.mpi.data_plane.client import Call, Status
-from tideover.mpi.data_plane.collectives import add_collective, check_root
+from tideover.mpi.data_plane.collectives import (
+    add_collective,
+    check_root,
+    is_between_groups,
+    prepare_absence,
+)
 from tideover.mpi.data_plane.constants import (
+    BETWEEN_GROUPS,
     COMMUTATIVE_ORDER,
     COUNT_ERROR,
     IN_PLACE,
+    INTERCOMMUNICATOR_ERROR,
     RANK_ORDER,
+    ROOT,
     TREE_ORDER,
     VECTOR_FORM,
 )
@@ -56,6 +64,7 @@ from tideover.transport.engine.schedules import (
     EXCLUSIVE_SCAN,
     REDUCE,
     REDUCE_SCATTER,
+    SCAN,
     classify_size,
     get_operand,
     pack_call,
@@ -64,6 +73,7 @@ from tideover.transport.engine.schedules import (
     set_buffers,
 )
 from tideover.transport.engine.state import Collective, Engine
+from tideover.transport.messages import PROC_NULL
 
 _REDUCTION_SIZE = get_size(Reduction)
 _ALIGNMENT = 64
@@ -95,26 +105,36 @@ def prepare_reduction(plane: Plane, call: Call, route: Route) -> Request:
     """(input, output, count or counts, datatype, operation, [root], communicator, ...)"""
     arguments, algorithm = call.arguments, route.variant
     communicator = find_communicator(plane, arguments[6 if algorithm == REDUCE else 5])
-    datatype, root = find_datatype(plane, arguments[3]), arguments[5] if algorithm == REDUCE else -1
-    reduction = find_reduction(plane, arguments[4], datatype)
+    root = arguments[5] if algorithm == REDUCE else -1
     if algorithm == REDUCE:
         check_root(plane, communicator, root)
+        if root == PROC_NULL and not plane.error:
+            return prepare_absence(plane, communicator, route)
+    datatype = find_datatype(plane, arguments[3])
+    reduction = find_reduction(plane, arguments[4], datatype)
+    is_inter = bool(communicator) and is_between_groups(call, communicator)
+    if is_inter and algorithm >= SCAN:
+        set_error(plane, INTERCOMMUNICATOR_ERROR, 0)
     if route.receive_form == VECTOR_FORM:
         check_pointer(plane, call, 2)
     if plane.error:
         return Request(0)
-    rank, source, target = communicator.transport.rank, arguments[0], arguments[1]
-    input_count = _count_inputs(plane, call, route, communicator.transport.size)
+    rank, source, target = communicator.local_rank, arguments[0], arguments[1]
+    input_count = _count_inputs(plane, call, route, communicator.local_size)
+    is_root = root == (ROOT if is_inter else rank)
     output_count = _get_part_count(call, route, rank)
-    if (algorithm == REDUCE and rank != root) or (algorithm == EXCLUSIVE_SCAN and not rank):
+    if (algorithm == REDUCE and not is_root) or (algorithm == EXCLUSIVE_SCAN and not rank):
         output_count = 0
-    if source == IN_PLACE and (algorithm != REDUCE or rank == root):
+    if source == IN_PLACE and (algorithm != REDUCE or is_root) and not is_inter:
         source = target
+    size = input_count * datatype.size
+    if root == ROOT:
+        input_count = 0
     check_buffer(plane, source, input_count, datatype)
     check_buffer(plane, target, output_count, datatype)
     if plane.error:
         return Request(0)
-    request, size = create_request(plane, communicator), input_count * datatype.size
+    request = create_request(plane, communicator)
     set_buffer(request, 0, 0, datatype)
     request.datatype_handle = arguments[3]
     copy_bytes(request.reduction, reduction, _REDUCTION_SIZE)
@@ -122,12 +142,33 @@ def prepare_reduction(plane: Plane, call: Call, route: Route) -> Request:
     use = READS | COPIES if source == target and algorithm != ALLREDUCE else READS
     source = stage_buffer(request, source, input_count, datatype, use)
     target = stage_buffer(request, target, output_count, datatype, WRITES)
-    collective = _add_reduction(plane, request, route, size, root)
-    if algorithm == REDUCE_SCATTER:
+    if is_inter:
+        collective = _add_remote_reduction(plane, request, route, size, root)
+    else:
+        collective = _add_reduction(plane, request, route, size, root)
+    if algorithm == REDUCE_SCATTER and not is_inter:
         _assign_parts(call, route, request, source, target)
     else:
         set_buffers(collective, source, target, size, max(datatype.element_size, 1))
+    if algorithm == REDUCE_SCATTER and is_inter:
+        offset, last = (
+            _count_inputs(plane, call, route, rank) * datatype.size,
+            1 + collective.plan.scratch_count,
+        )
+        size, blocks = output_count * datatype.size, collective.blocks
+        set_block(blocks[last], blocks[last - 1].address + offset, size, True)
+        set_block(blocks[1], target, size, True)
     return request
+
+
+@native
+def _add_remote_reduction(
+    plane: Plane, request: Request, route: Route, size: int, root: int
+) -> Collective:
+    order = COMMUTATIVE_ORDER if request.reduction.is_commutative else RANK_ORDER
+    plan = find_plan(plane, request.communicator, route.variant + BETWEEN_GROUPS, order, 0, root)
+    signature = pack_call(route.call_code, -1, request.reduction.code, -1)
+    return add_collective(plane, request, plan, signature, size)
 
 
 @native

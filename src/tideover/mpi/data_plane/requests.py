@@ -8,9 +8,11 @@ from tideover.mpi.data_plane.buffers import (
     release_stagings,
 )
 from tideover.mpi.data_plane.cache import set_error
-from tideover.mpi.data_plane.client import Status
+from tideover.mpi.data_plane.client import FREE_ACTION, QUERY_ACTION, RequestCallbacks, Status
 from tideover.mpi.data_plane.constants import (
+    FINISHED_TRANSFER,
     FIRST_REQUEST,
+    GENERALIZED_REQUEST,
     MATCHED_MESSAGE,
     RECEIVE_MODE,
     REQUEST_ERROR,
@@ -18,7 +20,7 @@ from tideover.mpi.data_plane.constants import (
 )
 from tideover.mpi.data_plane.state import Communicator, Datatype, Plane, Request, Requests
 from tideover.native.functions import clear_bytes, copy_bytes, native
-from tideover.native.heap import allocate, free
+from tideover.native.heap import allocate, free, get_heap
 from tideover.native.structures import get_size
 from tideover.transport.engine.operations import pop_operation, release_operation, remove_operation
 from tideover.transport.engine.schedules import (
@@ -105,6 +107,8 @@ def find_request(plane: Plane, handle: int) -> Request:
 def is_complete(request: Request) -> bool:
     if request.collective:
         return request.collective.operation.is_complete
+    if request.mode == GENERALIZED_REQUEST:
+        return request.count != 0
     if request.send and not request.send.is_complete:
         return False
     return not request.receive or request.receive.is_complete
@@ -115,6 +119,7 @@ def get_world_rank(communicator: Communicator, rank: int) -> int:
     transport = communicator.transport
     if rank == ANY_SOURCE:
         return rank
+    rank += communicator.first_peer
     if transport.members:
         return transport.members[rank]
     return transport.first_member + transport.stride * rank
@@ -127,11 +132,11 @@ def get_source(communicator: Communicator, peer: int, world_rank: int) -> int:
     if peer != ANY_SOURCE:
         return peer
     if not transport.members:
-        return (world_rank - transport.first_member) // transport.stride
+        return (world_rank - transport.first_member) // transport.stride - communicator.first_peer
     rank = 0
     while transport.members[rank] != world_rank:
         rank += 1
-    return rank
+    return rank - communicator.first_peer
 
 
 @native
@@ -162,6 +167,16 @@ def is_truncated(request: Request) -> bool:
 
 
 @native
+def queue_callback(request: Request, action: int) -> RequestCallbacks:
+    """Let the running call end with a callback of the generalized `request`."""
+    plane, callbacks = Plane(get_heap()), RequestCallbacks(request.address)
+    if not callbacks.actions:
+        callbacks.next, plane.due_callbacks = plane.due_callbacks, callbacks
+    callbacks.actions |= action
+    return callbacks
+
+
+@native
 def deliver_results(request: Request, status: Status) -> None:
     """Write what the complete `request` has received to the program's buffers, once."""
     receive = request.receive
@@ -173,9 +188,13 @@ def deliver_results(request: Request, status: Status) -> None:
             receive.owns_memory = False
         source = get_source(request.communicator, request.peer, receive.peer_rank)
         set_status(status, source, receive.header.tag, size)
+    elif request.mode == GENERALIZED_REQUEST:
+        if status:
+            queue_callback(request, QUERY_ACTION).status = status
     else:
         is_null = request.mode == RECEIVE_MODE and request.peer == PROC_NULL
-        set_status(status, PROC_NULL if is_null else ANY_SOURCE, ANY_TAG, 0)
+        size = request.count if request.mode == FINISHED_TRANSFER else 0
+        set_status(status, PROC_NULL if is_null else ANY_SOURCE, ANY_TAG, size)
     if request.is_cancelled and status and status != STATUS_IGNORE:
         status.high_count |= 1
     if not request.is_delivered:
@@ -217,6 +236,8 @@ def release_request(plane: Plane, request: Request) -> None:
         release_operation(plane.engine, request.collective.operation)
         release_collective(plane.engine, request.collective)
         release_stagings(request)
+    if request.mode == GENERALIZED_REQUEST:
+        queue_callback(request, FREE_ACTION)
     if request.communicator:
         request.communicator.reference_count -= 1
     if request.datatype:

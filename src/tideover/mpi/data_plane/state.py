@@ -1,8 +1,8 @@
 """The structures in a rank's arena. `libmpi.hosting.saved_state` has their stored form."""
 
-from tideover.mpi.data_plane.client import Client, Words
+from tideover.mpi.data_plane.client import Client, RequestCallbacks, Words
 from tideover.native.heap import Heap
-from tideover.native.structures import Array, Atomic, Inline, Structure
+from tideover.native.structures import Array, Atomic, Inline, Int32Array, Structure
 from tideover.transport.engine import state
 from tideover.transport.engine.packing import RunTable
 from tideover.transport.engine.state import Collective, Engine, Operation, Word
@@ -16,6 +16,7 @@ class Route(Structure):
     Attributes:
         variant: The mode of a transfer, or the algorithm of a collective.
         is_immediate: The routine returns a request, or tests instead of waiting.
+        is_for_one_rank: It synchronizes with one rank of a window.
         is_large: Its counts have 64 bits.
         call_code: The routine's code in the signature of a collective call.
         input_count: The arguments that are the key of a cached query, or -1.
@@ -25,6 +26,7 @@ class Route(Structure):
     variant: int
     is_immediate: bool
     is_persistent: bool
+    is_for_one_rank: bool
     is_large: bool
     has_large_displacements: bool
     send_form: int
@@ -34,13 +36,22 @@ class Route(Structure):
 
 
 class Communicator(Structure):
-    """`reference_count` counts requests. Without a topology, `source_count` is -1."""
+    """`reference_count` counts requests. Without a topology, `source_count` is -1.
+
+    The `transport` of an intercommunicator has the ranks of both groups. Messages go to its
+    `peer_count` ranks from `first_peer` on, and `local_rank` is one of the `local_size` others.
+    """
 
     transport: Inline[state.Communicator]
     handle: int
     reference_count: int
     source_count: int
     destination_count: int
+    sources: Int32Array
+    first_peer: int
+    peer_count: int
+    local_rank: int
+    local_size: int
 
 
 class Datatype(Structure):
@@ -160,6 +171,7 @@ class Plane(Structure):
         missing_key: What a `CACHE_REQUEST` asks for.
         orphans: Active requests that the program no longer has.
         callback_count: The requests with `needs_callback`.
+        due_callbacks: Those of generalized requests that the running call must run at its end.
         synchronous_count: Numbers the synchronous sends, and those that can be cancelled.
         error: The first error of the running call, with `error_value`.
         error_communicator: The handle whose error handler applies.
@@ -190,6 +202,8 @@ class Plane(Structure):
     unused_request: Request
     orphans: Request
     callback_count: int
+    due_callbacks: RequestCallbacks
+    window_count: int
     synchronous_count: int
     error: int
     error_value: int

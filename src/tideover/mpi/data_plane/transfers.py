@@ -66,14 +66,14 @@ def _check_envelope(
     plane: Plane, communicator: Communicator, peer: int, tag: int, is_receive: bool
 ) -> None:
     is_special = peer == PROC_NULL or (is_receive and peer == ANY_SOURCE)
-    if communicator and not is_special and not 0 <= peer < communicator.transport.size:
+    if communicator and not is_special and not 0 <= peer < communicator.peer_count:
         set_error(plane, RANK_ERROR, peer)
     if tag < 0 and not (is_receive and tag == ANY_TAG):
         set_error(plane, TAG_ERROR, tag)
 
 
 @native
-def _fill_header(address: int, context: int, tag: int, size: int) -> Header:
+def fill_header(address: int, context: int, tag: int, size: int) -> Header:
     header = Header(address)
     header.context, header.tag, header.size = context, tag, size
     header.step = header.call = header.call_size = 0
@@ -84,19 +84,19 @@ def _fill_header(address: int, context: int, tag: int, size: int) -> Header:
 def _post_receive(
     plane: Plane, context: int, source: int, tag: int, address: int, capacity: int
 ) -> Operation:
-    header = _fill_header(allocate_on_stack(HEADER_SIZE), context, tag, 0)
+    header = fill_header(allocate_on_stack(HEADER_SIZE), context, tag, 0)
     return start_receive(plane.engine, source, header, address, capacity, Collective(0))
 
 
 @native
-def _begin_send(
+def begin_send(
     plane: Plane, request: Request, address: int, size: int, peer: int, tag: int
 ) -> None:
     """`address` is that of `stage_buffer`."""
     copy_stagings(request, READS)
     communicator = request.communicator
     destination = get_world_rank(communicator, peer)
-    header = _fill_header(allocate_on_stack(HEADER_SIZE), communicator.transport.context, tag, size)
+    header = fill_header(allocate_on_stack(HEADER_SIZE), communicator.transport.context, tag, size)
     if request.mode == SYNCHRONOUS_SEND or communicator.transport.size == 1:
         plane.synchronous_count += 1
         request.send_number = header.call_size = plane.synchronous_count % TAG_UPPER_BOUND + 1
@@ -108,7 +108,7 @@ def _begin_send(
 
 
 @native
-def _begin_transfer(plane: Plane, request: Request) -> None:
+def begin_transfer(plane: Plane, request: Request) -> None:
     """Start the send or the receive whose arguments `request` has."""
     address, count, datatype = request.address, request.count, request.datatype
     communicator, size = request.communicator, count * datatype.size
@@ -125,12 +125,12 @@ def _begin_transfer(plane: Plane, request: Request) -> None:
     elif request.mode == BUFFERED_SEND:
         copy = create_request(plane, communicator)
         address = stage_buffer(copy, address, count, datatype, READS | COPIES)
-        _begin_send(plane, copy, address, size, request.peer, request.tag)
+        begin_send(plane, copy, address, size, request.peer, request.tag)
         request.send_number = copy.send_number
         abandon_request(plane, copy)
     else:
         address = stage_buffer(request, address, count, datatype, READS)
-        _begin_send(plane, request, address, size, request.peer, request.tag)
+        begin_send(plane, request, address, size, request.peer, request.tag)
 
 
 @native
@@ -149,7 +149,7 @@ def start_transfer(plane: Plane, call: Call, route: Route) -> Request:
     if route.is_persistent:
         request.is_persistent, request.is_active = True, False
     else:
-        _begin_transfer(plane, request)
+        begin_transfer(plane, request)
     return request
 
 
@@ -164,7 +164,7 @@ def start_persistent(plane: Plane, handles: Int32Array, count: int) -> None:
         if request.collective:
             begin_collective(plane, request)
         else:
-            _begin_transfer(plane, request)
+            begin_transfer(plane, request)
 
 
 @native
@@ -191,8 +191,8 @@ def start_exchange(plane: Plane, call: Call, route: Route) -> Request:
     if destination != PROC_NULL:
         use = READS | COPIES if is_replacing else READS
         packed = stage_buffer(request, arguments[0], send_count, send_type, use)
-        _begin_send(plane, request, packed, send_count * send_type.size, destination, arguments[4])
-    _begin_transfer(plane, request)
+        begin_send(plane, request, packed, send_count * send_type.size, destination, arguments[4])
+    begin_transfer(plane, request)
     return request
 
 

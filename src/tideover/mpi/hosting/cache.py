@@ -16,10 +16,12 @@ from tideover.mpi.data_plane.state import (
     Reduction,
     Route,
 )
+from tideover.mpi.data_plane.window_state import Window
 from tideover.mpi.hosting.arena import create_structure, store_bytes
 from tideover.mpi.hosting.communicators import HostedCommunicator
 from tideover.mpi.hosting.datatypes import PREDEFINED_OPERATIONS, create_datatype, free_datatype
 from tideover.mpi.hosting.routes import fill_route
+from tideover.mpi.hosting.windows import load_window
 from tideover.mpi.settings import MpiSettings
 from tideover.native import heap
 
@@ -30,18 +32,27 @@ _FINAL_CONTEXT = 0
 _FINAL_HANDLE = 0
 
 
+def _list_window_keys(window: Window) -> list[Key]:
+    return [
+        (constants.WINDOW_KEY, window.state.handle, 0, 0, 0),
+        (constants.WINDOW_CONTEXT_KEY, window.communicator.transport.context, 0, 0, 0),
+    ]
+
+
 class Cache:
     """A communicator or a datatype is *retired* while only requests refer to it.
 
     Attributes:
         communicators: Every one, by address.
         datatypes: The descriptor of every one, by address.
+        windows: Every one, by handle.
     """
 
     def __init__(self, plane: Plane, control_plane: ControlPlane, settings: MpiSettings) -> None:
         self._plane, self._control_plane, self._settings = plane, control_plane, settings
         self.communicators: dict[Communicator, HostedCommunicator] = {}
         self.datatypes: dict[Datatype, DatatypeDescriptor] = {}
+        self.windows: dict[int, Window] = {}
         self._routes: dict[str, Route] = {}
         self._names: dict[int, str] = {}  # By `Call.key`.
         self._entries: dict[Key, CacheEntry] = {}
@@ -126,6 +137,26 @@ class Cache:
         self._retired.append(datatype)
         return datatype
 
+    def add_window(self, data: bytes) -> None:
+        """`data` is the stored form."""
+        window = load_window(data)
+        window.communicator = Communicator(self.find_communicator(window.state.communicator_handle))
+        window.byte_type = self.add_retired_datatype(DatatypeDescriptor(1, ((0, 1),)))
+        window.byte_type.reference_count += 1
+        window.communicator.reference_count += 1
+        self.windows[window.state.handle], self._plane.window_count = window, len(self.windows) + 1
+        for key in _list_window_keys(window):
+            self._insert(key, window)
+
+    def remove_window(self, handle: int) -> None:
+        window = self.windows.pop(handle)
+        for key in _list_window_keys(window):
+            self._remove(key)
+        window.byte_type.reference_count -= 1
+        window.communicator.reference_count -= 1
+        self._plane.window_count -= 1
+        heap.free(window)
+
     def _create_datatype(self, handle: int) -> int:
         if (descriptor := self._control_plane.describe_datatype(handle)) is None:
             return 0
@@ -172,6 +203,8 @@ class Cache:
                 heap.free(value)
 
     def invalidate_all(self) -> None:
+        for handle in list(self.windows):
+            self.remove_window(handle)
         for handle in {*self._keys_by_handle, *self._live_communicators}:
             self.invalidate(handle)
 

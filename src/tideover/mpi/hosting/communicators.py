@@ -4,7 +4,14 @@ import functools
 from array import array
 
 from tideover.mpi.calls import CommunicatorDescriptor
-from tideover.mpi.data_plane.constants import COMMUTATIVE_ORDER, NEIGHBOR_EXCHANGE, TREE_ORDER
+from tideover.mpi.data_plane.constants import (
+    BETWEEN_GROUPS,
+    COMMUTATIVE_ORDER,
+    NEIGHBOR_EXCHANGE,
+    NO_ALGORITHM,
+    ROOT,
+    TREE_ORDER,
+)
 from tideover.mpi.data_plane.state import Communicator
 from tideover.mpi.hosting.arena import create_structure, store_bytes
 from tideover.native import heap
@@ -13,6 +20,11 @@ from tideover.transport.engine import schedules
 from tideover.transport.engine.state import Engine, Plan
 from tideover.transport.plans import mpich_order
 from tideover.transport.plans.builder import PlanBuilder, PlanDescription, encode_plan
+from tideover.transport.plans.intercommunicators import (
+    plan_exchange,
+    plan_reduction,
+    plan_remote_broadcast,
+)
 from tideover.transport.plans.movement import plan_neighbor_exchange
 from tideover.transport.plans.selection import select_plan
 from tideover.transport.plans.topology import Topology
@@ -34,7 +46,15 @@ class HostedCommunicator:
         self.descriptor, self._group_size = descriptor, group_size
         self.plans: dict[Plan, PlanDescription] = {}
         self.structure = structure = create_structure(Communicator)
-        members, transport = descriptor.members, structure.transport
+        local, remote = descriptor.members, descriptor.remote_members
+        self._members = members = min(local, remote) + max(local, remote)
+        self._local = range(members.index(local[0]), len(members))[: len(local)]
+        self._remote = (
+            range(members.index(remote[0]), len(members))[: len(remote)] if remote else self._local
+        )
+        structure.first_peer, structure.peer_count = self._remote.start, len(self._remote)
+        structure.local_rank, structure.local_size = local.index(engine.rank), len(local)
+        transport = structure.transport
         transport.engine, transport.context = engine, descriptor.context
         transport.rank, transport.size = members.index(engine.rank), len(members)
         stride = members[1] - members[0] if len(members) > 1 else 1
@@ -44,17 +64,18 @@ class HostedCommunicator:
             transport.members = Int32Array(store_bytes(array("i", members).tobytes()))
         structure.handle, structure.destination_count = handle, len(descriptor.destinations)
         structure.source_count = -1 if descriptor.sources is None else len(descriptor.sources)
+        structure.sources = Int32Array(store_bytes(array("i", descriptor.sources or ()).tobytes()))
 
     @functools.cached_property
     def _topology(self) -> Topology:
-        return Topology(self.descriptor.members, self.structure.transport.rank, self._group_size)
+        return Topology(self._members, self.structure.transport.rank, self._group_size)
 
     def create_plan(self, algorithm: int, order: int, size_class: int, root: int) -> Plan:
         builder = self._select_plan(algorithm, order, size_class, root)
         has_equal_sizes = (
             size_class < schedules.VECTOR_CLASS and algorithm != schedules.REDUCE_SCATTER
         )
-        return self.add_plan(builder.describe(self.descriptor.members, has_equal_sizes))
+        return self.add_plan(builder.describe(self._members, has_equal_sizes))
 
     def add_plan(self, description: PlanDescription) -> Plan:
         plan = create_structure(Plan)
@@ -64,7 +85,11 @@ class HostedCommunicator:
 
     def _select_plan(self, algorithm: int, order: int, size_class: int, root: int) -> PlanBuilder:
         descriptor, is_commutative = self.descriptor, order == COMMUTATIVE_ORDER
-        call = self.structure.transport.rank, len(descriptor.members), 1 << size_class >> 1
+        call = self.structure.transport.rank, len(self._members), 1 << size_class >> 1
+        if algorithm >= BETWEEN_GROUPS:
+            return self._select_remote_plan(algorithm - BETWEEN_GROUPS, is_commutative, root)
+        if algorithm == NO_ALGORITHM:
+            return PlanBuilder(0, 0)
         if algorithm == NEIGHBOR_EXCHANGE:
             sources = descriptor.sources or ()
             receive_order = descriptor.receive_order or range(len(sources))
@@ -79,9 +104,23 @@ class HostedCommunicator:
             return mpich_order.plan_reduce(*call, is_commutative, root)
         return mpich_order.plan_scan(*call, is_commutative, algorithm == schedules.SCAN)
 
+    def _select_remote_plan(self, algorithm: int, is_commutative: bool, root: int) -> PlanBuilder:
+        """`root` is MPI_ROOT, a rank of the other group, or -1 if the call has none."""
+        rank, local, remote = self.structure.transport.rank, self._local, self._remote
+        root_rank = rank if root == ROOT else remote[root] if root >= 0 else None
+        if algorithm == schedules.BROADCAST and root_rank is not None:
+            receivers = remote if root == ROOT else local
+            return plan_remote_broadcast(
+                self._members, rank, receivers, root_rank, self._group_size
+            )
+        if algorithm < schedules.REDUCE:
+            return plan_exchange(algorithm, rank, remote, root_rank)
+        return plan_reduction(algorithm, rank, local, remote, root_rank, is_commutative)
+
     def free(self) -> None:
         for plan in self.plans:
             heap.free(plan.indices)
             heap.free(plan)
         heap.free(self.structure.transport.members)
+        heap.free(self.structure.sources)
         heap.free(self.structure)

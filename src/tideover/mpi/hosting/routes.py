@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 from tideover.mpi.data_plane import constants
 from tideover.mpi.data_plane.constants import (
+    EPOCH_ROUTE,
     EQUAL_FORM,
     MOVEMENT_ROUTE,
     NEIGHBOR_EXCHANGE,
@@ -27,6 +28,7 @@ class _Row(NamedTuple):
     receive_form: int = SINGLE_FORM
     is_immediate: bool = False
     is_persistent: bool = False
+    is_for_one_rank: bool = False
     call_code: int = 0
 
 
@@ -68,6 +70,28 @@ _OTHER_BLOCKING_KINDS = {
     "Probe": constants.PROBE_ROUTE,
     "Mprobe": constants.MATCHED_PROBE_ROUTE,
 }
+_ACCESSES = {
+    "Put": constants.PUT,
+    "Get": constants.GET,
+    "Accumulate": constants.ACCUMULATE,
+    "Get_accumulate": constants.GET_ACCUMULATE,
+    "Fetch_and_op": constants.FETCH_AND_OPERATE,
+    "Compare_and_swap": constants.COMPARE_AND_SWAP,
+}
+_EPOCH_CALLS = {
+    "fence": constants.FENCE,
+    "start_ranks": constants.BEGIN_ACCESS,
+    "complete": constants.END_ACCESS,
+    "post_ranks": constants.BEGIN_EXPOSURE,
+    **dict.fromkeys(("wait", "test"), constants.END_EXPOSURE),
+    "sync": constants.SYNCHRONIZE_MEMORY,
+}
+_PASSIVE_CALLS = {
+    "lock": constants.LOCK,
+    "unlock": constants.UNLOCK,
+    "flush": constants.FLUSH,
+    "flush_local": constants.FLUSH_LOCALLY,
+}
 _WAIT_KINDS = {
     "": constants.WAIT_ROUTE,
     "all": constants.WAIT_ALL_ROUTE,
@@ -98,6 +122,17 @@ def _list_rows() -> dict[str, _Row]:
         "Set_step_count": _Row(constants.STEP_ROUTE),
         "Wait_step": _Row(constants.STEP_ROUTE),
     }
+    rows["Grequest_start"] = _Row(constants.GENERALIZED_START_ROUTE)
+    rows["Grequest_complete"] = _Row(constants.GENERALIZED_END_ROUTE)
+    rows["Serve_windows"] = _Row(constants.PROGRESS_ROUTE)
+    for name, variant in _ACCESSES.items():
+        rows[name] = row = _Row(constants.ACCESS_ROUTE, variant)
+        rows[f"R{name.lower()}"] = row._replace(is_immediate=True)
+    for name, variant in _EPOCH_CALLS.items():
+        rows[f"Win_{name}"] = _Row(EPOCH_ROUTE, variant, is_immediate=name in ("test", "sync"))
+    for name, variant in _PASSIVE_CALLS.items():
+        rows[f"Win_{name}"] = _Row(EPOCH_ROUTE, variant, is_for_one_rank=True)
+        rows[f"Win_{name}_all"] = _Row(EPOCH_ROUTE, variant)
     for suffix, kind in _WAIT_KINDS.items():
         rows[f"Wait{suffix}"], rows[f"Test{suffix}"] = _Row(kind), _Row(kind, is_immediate=True)
     blocking_rows = _TRANSFERS | {

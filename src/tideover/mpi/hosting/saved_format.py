@@ -133,6 +133,7 @@ class SavedEngine(Struct):
     requests: list[SavedRequest]
     messages: list[SavedMessage]
     acknowledgements: list[SavedMessage]
+    windows: list[bytes]  # Each has a `data_plane.window_state.WindowState` and its targets.
 
 
 class SavedProcess(Struct):

@@ -21,6 +21,7 @@ from tideover.mpi.hosting.saved_format import (
     SavedRequest,
     SavedStaging,
 )
+from tideover.mpi.hosting.windows import save_window
 from tideover.native import heap
 from tideover.native.structures import get_size
 from tideover.support.address_space import RUNTIME_ADDRESSES
@@ -110,8 +111,15 @@ class _Writer:
             for send in self._queued_sends[0]
             if send.header.context == ACKNOWLEDGEMENT_CONTEXT
         ]
+        windows = list(map(save_window, cache.windows.values()))
         return SavedEngine(
-            plane.synchronous_count, communicators, datatypes, requests, messages, acknowledgements
+            plane.synchronous_count,
+            communicators,
+            datatypes,
+            requests,
+            messages,
+            acknowledgements,
+            windows,
         )
 
     def _add_datatype(self, datatype: Datatype) -> int:
@@ -209,6 +217,8 @@ class _Reader:
     def restore_engine(self) -> None:
         plane, engine, saved = self._plane, self._engine, self._saved
         plane.synchronous_count = saved.synchronous_count
+        for data in saved.windows:
+            self._cache.add_window(data)
         count = max((item.handle - FIRST_REQUEST + 1 for item in saved.requests), default=0)
         requests = [create_request(plane, Communicator(0)) for _ in range(count)]
         requests_by_handle = {request.handle: request for request in requests}

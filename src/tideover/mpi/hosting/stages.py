@@ -6,14 +6,17 @@ The scratch memory of an outcome has the handler's state, its data, and then any
 import ctypes
 import struct
 import zlib
+from collections.abc import Sequence
 from typing import TypeVar
 
 from tideover.alignment import round_up
 from tideover.mpi.calls import Callback, Invoke, Scratch
 from tideover.mpi.data_plane import client
+from tideover.mpi.data_plane.constants import FINISHED_TRANSFER
 from tideover.mpi.data_plane.requests import create_request
 from tideover.mpi.data_plane.state import Communicator, Plane
 from tideover.mpi.hosting.cache import Cache
+from tideover.mpi.hosting.windows import encode_window
 from tideover.native.structures import Int64Array, Structure, get_fields, get_size
 from tideover.support.libc import PAGE_SIZE, read_memory, write_memory
 
@@ -92,8 +95,18 @@ class Stage:
     def invalidate(self, handle: int) -> None:
         self._cache.invalidate(handle)
 
-    def create_request(self) -> int:
-        return create_request(self._plane, Communicator(0)).handle
+    def create_request(self, byte_count: int = 0) -> int:
+        request = create_request(self._plane, Communicator(0))
+        request.mode, request.count = FINISHED_TRANSFER, byte_count
+        return request.handle
+
+    def add_window(
+        self, handle: int, communicator: int, base: int, sizes: Sequence[int], units: Sequence[int]
+    ) -> None:
+        self._cache.add_window(encode_window(handle, communicator, base, sizes, units))
+
+    def remove_window(self, handle: int) -> None:
+        self._cache.remove_window(handle)
 
     def write_result(self, error_code: int) -> None:
         self.memory.write_word(client.Call, self._address, "result", error_code)

@@ -1,6 +1,6 @@
 /* Converts arguments between a caller's binding and MPICH's C binding, which the engine has.
 
-   The generated source defines IS_OPEN_MPI, the kinds of handles and the tables before this. */
+   The generated source defines C_BINDING, IS_MPICH, IS_OPEN_MPI, constants, the kinds of handles and the tables before this. */
 #include <limits.h>
 #include <pthread.h>
 #include <stdint.h>
@@ -14,7 +14,6 @@
 #define ALIAS(target, name) EXPORT extern __typeof__(target) name __attribute__((alias(#target)));
 #define CALL(name, binding, ...) \
     tideover_call(name, binding, (int64_t[]){__VA_ARGS__}, sizeof((int64_t[]){__VA_ARGS__}) / 8)
-#define C_BINDING IS_OPEN_MPI
 #define IN_PLACE ((void *)-1)
 #define STATUS_IGNORE ((void *)1)
 
@@ -37,6 +36,14 @@ EXPORT void *MPI_F_STATUS_IGNORE = mpi_fortran_status_ignore_,
 #define IS_IGNORED(p) (!(p) || (p) == mpi_fortran_status_ignore_ || (p) == mpi_fortran_statuses_ignore_)
 #define IS_UNWEIGHTED(p) ((p) == &mpi_fortran_unweighted_)
 #define IS_WEIGHTS_EMPTY(p) ((p) == &mpi_fortran_weights_empty_)
+#elif !IS_MPICH
+typedef int64_t Handle;
+typedef struct { int source, tag, error, cancelled; unsigned count_low, count_high, unused[2]; } Status;
+#define IS_IN_PLACE(p) ((p) == (void *)1)
+#define IS_BOTTOM(p) 0
+#define IS_IGNORED(p) !(p)
+#define IS_UNWEIGHTED(p) ((p) == (void *)10)
+#define IS_WEIGHTS_EMPTY(p) ((p) == (void *)11)
 #else
 typedef int Handle;
 typedef EngineStatus Status;
@@ -67,8 +74,19 @@ HELPER int64_t import_weights(void *address) {
     return IS_UNWEIGHTED(address) ? UNWEIGHTED : IS_WEIGHTS_EMPTY(address) ? WEIGHTS_EMPTY : (int64_t)address;
 }
 
-/* Exchanges PROC_NULL with ANY_SOURCE, and the two values of ROOT. It is its own inverse. */
-HELPER int convert_rank(int rank) { return IS_OPEN_MPI && rank < 0 && rank >= -4 ? ~(~rank ^ 1) : rank; }
+/* `from` and `to` are the prefixes of the constants in the caller's ABI and in the engine. */
+#define CONVERT(value, from, to, name) value == from##name ? to##name :
+#define CONVERT_RANK(rank, from, to) CONVERT(rank, from, to, PROC_NULL) CONVERT(rank, from, to, ANY_SOURCE) \
+    CONVERT(rank, from, to, ROOT) rank < 0 && rank >= ENGINE_ROOT ? ENGINE_ROOT - 1 : rank
+HELPER int import_rank(int rank) { return IS_MPICH ? rank : CONVERT_RANK(rank, ABI_, ENGINE_); }
+HELPER int export_rank(int rank) { return IS_MPICH ? rank : CONVERT_RANK(rank, ENGINE_, ABI_); }
+/* Exchanges the two values of ANY_TAG, so it also exports a tag. */
+HELPER int import_tag(int tag) { return CONVERT(tag, ABI_, ENGINE_, ANY_TAG) CONVERT(tag, ENGINE_, ABI_, ANY_TAG) tag; }
+HELPER int import_lock(int type) { return CONVERT(type, ABI_, ENGINE_, LOCK_SHARED) CONVERT(type, ABI_, ENGINE_, LOCK_EXCLUSIVE) 0; }
+/* The other assertions have no effect. */
+HELPER int import_assertion(int bits) {
+    return (bits & ABI_MODE_NOCHECK ? ENGINE_MODE_NOCHECK : 0) | (bits & ABI_MODE_NOSUCCEED ? ENGINE_MODE_NOSUCCEED : 0);
+}
 
 /* Memory for one converted argument, until the entry point returns. */
 typedef struct { void *data; int64_t inline_words[32]; } Temporary;
@@ -85,7 +103,7 @@ HELPER void free_temporary(Temporary *temporary) {
 
 #define TEMPORARY(name) __attribute__((cleanup(free_temporary))) Temporary name; name.data = name.inline_words
 
-#if IS_OPEN_MPI
+#if !IS_MPICH
 /* In C, a handle that is not predefined is this tag and the engine's handle. No handle is
    dereferenced, since an argument that a rank does not need may hold anything. */
 #define HANDLE_TAG (INT64_C(0x7469) << 32)
@@ -121,25 +139,25 @@ static void export_handles(const int *handles, int is_fortran, int kind, void *a
     }
 }
 
+static EngineStatus import_status(const Status *status) {
+    return (EngineStatus){status->count_low, status->count_high << 1 | !!status->cancelled, import_rank(status->source), import_tag(status->tag), UNSET};
+}
+
 static void *import_statuses(Temporary *temporary, const void *array, int64_t count, int is_input) {
     if (IS_IGNORED(array)) return STATUS_IGNORE;
-    const Status *status = array;
     EngineStatus *statuses = allocate_temporary(temporary, count * sizeof *statuses);
     for (int64_t index = 0; index < count; index++) statuses[index] = (EngineStatus){UNSET, UNSET, UNSET, UNSET, UNSET};
-    if (is_input) {
-        statuses->count_low = status->count_low;
-        statuses->count_high_and_cancelled = status->count_high << 1 | !!status->cancelled;
-    }
+    if (is_input) *statuses = import_status(array), statuses->source = statuses->tag = UNSET;
     return statuses;
 }
 
 /* Open MPI sets MPI_ERROR in every status of an array. */
 static void export_statuses(const EngineStatus *source, int is_array, Status *target, int64_t count) {
     for (; source != STATUS_IGNORE && count > 0; count--, source++, target++) {
-        if (source->source != UNSET) target->source = convert_rank(source->source);
-        if (source->tag != UNSET) target->tag = source->tag;
+        if (source->source != UNSET) target->source = export_rank(source->source);
+        if (source->tag != UNSET) target->tag = import_tag(source->tag);
         if (source->error != UNSET) target->error = error_classes[source->error & 127];
-        else if (is_array && source->count_high_and_cancelled != UNSET) target->error = 0;
+        else if (IS_OPEN_MPI && is_array && source->count_high_and_cancelled != UNSET) target->error = 0;
         if (source->count_high_and_cancelled == UNSET) continue;
         target->cancelled = source->count_high_and_cancelled & 1;
         target->count_low = source->count_low;
@@ -159,6 +177,7 @@ static int get_degree(int communicator, int index) {
 #else
 #define import_handle(is_fortran, kind, handle) (handle)
 #define export_handle(is_fortran, kind, handle) (handle)
+#define import_status(status) (*(status))
 #endif
 
 /* Makes indices count from 1, as Fortran expects. */
@@ -186,6 +205,7 @@ HELPER void export_string(const char *copy, char *text, int length) {
    Fortran's, and for whether it is passed by reference. */
 static int run_callback(int (*function)(int64_t, int64_t, int64_t, int64_t, int64_t, int64_t, int64_t),
                         int64_t word, int64_t a, int64_t b, int64_t c, int64_t d, int64_t e, int64_t f) {
+    if ((int64_t)function == 1) return *(int64_t *)d = c, *(int *)e = 1, 0; /* The standard ABI's MPI_DUP_FN. */
     int64_t handle = export_handle(word >> 40 & 1, word >> 32 & 255, (int)word);
     return function(word >> 48 & 1 ? (int64_t)&handle : handle, a, b, c, d, e, f);
 }

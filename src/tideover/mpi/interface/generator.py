@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from enum import Enum
 
 from tideover.mpi.interface import abi as constants
-from tideover.mpi.interface.abi import HANDLE_KINDS, MPICH, OPEN_MPI, Abi, Binding
+from tideover.mpi.interface.abi import HANDLE_KINDS, MPICH, OPEN_MPI, STANDARD, Abi, Binding
 from tideover.mpi.interface.procedures import (
     define_function,
     define_procedures,
@@ -22,9 +22,15 @@ from tideover.mpi.interface.routines import (
     Routine,
 )
 
+_CONVERTED_KINDS = "rank", "tag", "lock", "assertion"  # conversions.h has `import_KIND`.
+# The constants that the client converts.
+_CONVERTED_NAMES = (
+    *("PROC_NULL", "ANY_SOURCE", "ROOT", "ANY_TAG"),
+    *("LOCK_SHARED", "LOCK_EXCLUSIVE", "MODE_NOCHECK", "MODE_NOSUCCEED"),
+)
 # A scalar's type in C and in Fortran. Any other parameter is an address in both.
 _SCALAR_TYPES = {
-    **dict.fromkeys(("int", "rank", "count"), ("int", "int")),
+    **dict.fromkeys(("int", "count", *_CONVERTED_KINDS), ("int", "int")),
     **dict.fromkeys(HANDLE_KINDS, ("Handle", "int")),
     **dict.fromkeys(("aint", "value"), ("int64_t", "int64_t")),
     **dict.fromkeys(("oldaint", "oldvalue"), ("int64_t", "int")),
@@ -42,7 +48,8 @@ class _Language(Enum):
 def generate_source(abi: Abi) -> str:
     lines = ["#define _GNU_SOURCE", *_define_tables(abi)]
     lines += [
-        f'#include "{name}.h"' for name in ("conversions", "local_routines", "file_operations")
+        f'#include "{name}.h"'
+        for name in ("conversions", "local_routines", "system_operations", "generalized_requests")
     ]
     if abi is MPICH:
         lines.append('#include "sections.h"')
@@ -63,24 +70,30 @@ def generate_source(abi: Abi) -> str:
 
 def _define_tables(abi: Abi) -> Iterator[str]:
     values = {
+        "C_BINDING": int(abi.binding),
+        **{f"ABI_{name}": abi.integers[name] for name in _CONVERTED_NAMES},
+        **{f"ENGINE_{name}": MPICH.integers[name] for name in _CONVERTED_NAMES},
+        "IS_MPICH": int(abi is MPICH),
         "IS_OPEN_MPI": int(abi is OPEN_MPI),
         "UNWEIGHTED": constants.UNWEIGHTED,
         "WEIGHTS_EMPTY": constants.WEIGHTS_EMPTY,
         "ATTRIBUTE_SLOT_COUNT": constants.ATTRIBUTE_SLOT_COUNT,
         **{name: MPICH.integers[name] for name in ("ERR_ARG", "ERR_NO_MEM")},
         "COMM_SELF": constants.HANDLES["COMM_SELF"],
-        **{f"FILE_{item.name}": item.value for item in constants.FileOperation},
+        **{f"SYSTEM_{item.name}": item.value for item in constants.SystemOperation},
         **{f"KIND_{kind.upper()}": index for index, kind in enumerate(HANDLE_KINDS)},
     }
-    yield from (f"#define {name} {value}" for name, value in values.items())
-    if abi is not OPEN_MPI:
+    yield from (f"#define {name} ({value})" for name, value in values.items())
+    if abi is MPICH:
         return
     classes = ", ".join(str(constants.convert_error_class(value, abi)) for value in range(128))
     yield f"static const unsigned char error_classes[] = {{{classes}}};"
     yield "typedef struct { const char *object; int handle, fortran_handle; } Predefined;"
     rows = dict.fromkeys(HANDLE_KINDS, "")
     for item in constants.PREDEFINED_HANDLES:
-        if item.open_mpi_handle is not None:
+        if abi is STANDARD and (handle := item.standard_handle) is not None:
+            rows[item.kind] += f"{{(char *){handle}, {item.handle}, {handle}}},"
+        elif abi is OPEN_MPI and item.open_mpi_handle is not None:
             yield f'__attribute__((visibility("default"))) char {item.open_mpi_symbol}[8];'
             rows[item.kind] += f"{{{item.open_mpi_symbol}, {item.handle}, {item.open_mpi_handle}}},"
     yield "static const Predefined *const predefined_handles[] = {"
@@ -91,14 +104,15 @@ def _define_tables(abi: Abi) -> Iterator[str]:
 def _define_entry_points(routine: Routine, abi: Abi) -> Iterator[str]:
     name, kinds = routine.name, {parameter.kind for parameter in routine.parameters}
     symbols = {_Language.C: list_c_symbols(name), _Language.FORTRAN: list_fortran_symbols(name)}
-    if name == "Alloc_mem":
-        symbols[_Language.FORTRAN] += list_fortran_symbols("Alloc_mem_cptr")
+    if name in ("Alloc_mem", "Win_allocate", "Win_allocate_shared", "Win_shared_query"):
+        symbols[_Language.FORTRAN] += list_fortran_symbols(f"{name}_cptr")
     f08_language = _Language.F08 if "address" in kinds else _Language.FORTRAN
     symbols.setdefault(f08_language, []).extend(list_f08_symbols(name, "f08"))
     if abi is MPICH and kinds & {"buffer", "location"}:
         symbols[_Language.F08_DESCRIPTORS] = list_f08_symbols(name, "f08ts")
     for language, names in symbols.items():
-        yield from _EntryPoint(routine, abi, language).define(names)
+        if abi is not STANDARD or language is _Language.C:
+            yield from _EntryPoint(routine, abi, language).define(names)
 
 
 @dataclass
@@ -167,11 +181,11 @@ class _EntryPoint:
         self.declarations.append(f"{c_type} {value}")
         if kind in HANDLE_KINDS:
             return f"import_handle({self.is_fortran:d}, KIND_{kind.upper()}, {value})"
-        return f"convert_rank({value})" if kind == "rank" else value
+        return f"import_{kind}({value})" if kind in _CONVERTED_KINDS else value
 
     def _convert_address(self, index: int, parameter: Parameter) -> str:
         kind, name = parameter.kind, f"a{index}"
-        if self.abi is OPEN_MPI and kind in (*HANDLE_KINDS, "status"):
+        if self.abi is not MPICH and kind in (*HANDLE_KINDS, "status"):
             return self._convert_array(index, parameter)
         if self.abi is MPICH and not self.is_fortran:
             return name
@@ -202,7 +216,7 @@ class _EntryPoint:
         return f"(&t{index})"
 
     def _convert_array(self, index: int, parameter: Parameter) -> str:
-        """Convert Open MPI's handles or statuses. One item is an array of length 1."""
+        """Convert handles or statuses. One item is an array of length 1."""
         if parameter.kind == "status":
             suffix, arguments = "statuses", f"a{index}, count{index}"
         else:
@@ -229,11 +243,13 @@ class _EntryPoint:
 
     def _convert_descriptor(self, index: int, parameter: Parameter) -> str:
         kinds, name = [item.kind for item in self.routine.parameters], f"a{index}"
-        if parameter.kind == "buffer" and kinds[-1] != "request":
+        if parameter.kind == "buffer" and kinds[-1] not in ("request", "win"):
             if parameter.direction:
                 self.epilogue.append(f"export_section(&t{index}, {name})")
             return f"import_section({self._add_temporary(index)}, {name})"
-        is_one_block = kinds.count("buffer") == 1 or self.routine.name.startswith("Isendrecv")
+        is_one_block = (
+            kinds.count("buffer") == 1 or "win" in kinds or "Isendrecv" in self.routine.name
+        )
         if parameter.kind == "buffer" and is_one_block:
             self.prologue.append(
                 f"int type{index} = describe_section({name}, values + {index + 1})"

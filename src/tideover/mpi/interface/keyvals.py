@@ -1,26 +1,20 @@
-"""The predefined attributes of a communicator."""
+"""The predefined attributes of communicators and windows."""
 
-from tideover.mpi.interface.abi import Abi, Binding
+from tideover.mpi.interface.abi import MPICH, Abi, Binding
 
 TAG_UPPER_BOUND = 2**31 - 1
-# The index of a name is its slot in the client.
-PREDEFINED_KEYVALS = (
-    "TAG_UB",
-    "HOST",
-    "IO",
-    "WTIME_IS_GLOBAL",
-    "APPNUM",
-    "UNIVERSE_SIZE",
-    "LASTUSEDCODE",
-)
+# By the kind of their owner. The index of a communicator's is its slot in the client.
+PREDEFINED_KEYVALS = {
+    "comm": ("TAG_UB", "HOST", "IO", "WTIME_IS_GLOBAL", "APPNUM", "UNIVERSE_SIZE", "LASTUSEDCODE"),
+    "win": ("WIN_BASE", "WIN_SIZE", "WIN_DISP_UNIT", "WIN_CREATE_FLAVOR", "WIN_MODEL"),
+    "type": (),
+}
 
 
-def find_predefined_keyval(abi: Abi, keyval: int) -> str | None:
-    for name in PREDEFINED_KEYVALS:
-        # MPICH's Fortran keyvals are one higher.
-        if keyval - abi.integers[name] in ((0,) if abi.binding & Binding.OPEN_MPI else (0, 1)):
-            return name
-    return None
+def find_predefined_keyval(abi: Abi, kind: str, keyval: int) -> str | None:
+    offsets = (0, 1) if abi is MPICH else (0,)  # MPICH's Fortran keyvals are one higher.
+    names = PREDEFINED_KEYVALS[kind]
+    return next((name for name in names if keyval - abi.integers[name] in offsets), None)
 
 
 def get_predefined_value(

@@ -8,8 +8,9 @@ whose length is parameter 2, and `[]` one whose length the handler knows.
 |---|---|
 | `int`, `rank`, `aint` | An integer. `oldaint` is an MPI_Aint in C, and an INTEGER in Fortran. |
 | `count` | An `int` that has 64 bits in the form with the suffix `_c`, which the routine then has |
+| `tag`, `lock`, `assertion` | An `int` whose constants differ between the ABIs |
 | `index` | An `int` that counts from 1 in Fortran |
-| `comm`, `type` and so on | A handle. With the suffix `?` it may be the null handle. |
+| `comm`, `type` and so on | A handle. The suffix `?` permits the null handle, and `!` any. |
 | `buffer` | A choice buffer. `location` is one of which only the address matters. |
 | `address` | An output that points to a buffer, which `mpif.h` and `use mpi` do not have |
 | `status`, `string`, `weights`, `pointer` | An address. A `pointer` is never converted. |
@@ -45,7 +46,7 @@ _COLLECTIVES = {
     "Neighbor_alltoallw": """buffer count[] aint[] type[outdegree]
         >buffer count[] aint[] type[indegree] comm""",
 }
-_SEND, _RECEIVE = "buffer count type rank int", ">buffer count type rank int"
+_SEND, _RECEIVE = "buffer count type rank tag", ">buffer count type rank tag"
 _SEND_MODES = ("Send", "Rsend", "Bsend", "Ssend")
 _COMMUNICATION = {
     **_COLLECTIVES,
@@ -58,12 +59,12 @@ _COMMUNICATION = {
     **dict.fromkeys(("Irecv", "Recv_init"), f"{_RECEIVE} comm >request"),
     "Sendrecv": f"{_SEND} {_RECEIVE} comm >status",
     "Isendrecv": f"{_SEND} {_RECEIVE} comm >request",
-    "Sendrecv_replace": f"{_RECEIVE} rank int comm >status",
-    "Isendrecv_replace": f"{_RECEIVE} rank int comm >request",
-    "Probe": "rank int comm >status",
-    "Iprobe": "rank int comm >int >status",
-    "Mprobe": "rank int comm >message >status",
-    "Improbe": "rank int comm >int >message >status",
+    "Sendrecv_replace": f"{_RECEIVE} rank tag comm >status",
+    "Isendrecv_replace": f"{_RECEIVE} rank tag comm >request",
+    "Probe": "rank tag comm >status",
+    "Iprobe": "rank tag comm >int >status",
+    "Mprobe": "rank tag comm >message >status",
+    "Improbe": "rank tag comm >int >message >status",
     "Mrecv": ">buffer count type &message >status",
     "Imrecv": ">buffer count type &message >request",
     **dict.fromkeys(("Start", "Cancel", "Request_free"), "&request"),
@@ -88,6 +89,11 @@ _COMMUNICATION = {
     "Pack": "buffer count type >buffer count &count comm",
     "Unpack": "buffer count &count >buffer count type comm",
     "Pack_size": "count type comm >count",
+    "Pack_external": "string buffer count type >buffer aint &aint",
+    "Unpack_external": "string buffer aint &aint >buffer count type",
+    "Pack_external_size": "string count type >aint",
+    "Grequest_start": "pointer pointer pointer value >request",
+    "Grequest_complete": "request",
     "Reduce_local": _REDUCTION,
     "Op_create": "pointer int >op @operation_adapter",
     "Op_create_c": "pointer int >op @operation_adapter",
@@ -142,13 +148,15 @@ _ENVIRONMENT = {
 }
 _ATTRIBUTES = {
     "Keyval_create": "pointer pointer >int oldvalue @callback_adapter",
-    **dict.fromkeys(("Keyval_free", "Comm_free_keyval", "Type_free_keyval"), "&int"),
+    **dict.fromkeys(
+        ("Keyval_free", "Comm_free_keyval", "Type_free_keyval", "Win_free_keyval"), "&int"
+    ),
     "Attr_put": "comm int oldvalue",
     "Attr_get": "comm int >oldaint >int @attribute_slots",
     "Attr_delete": "comm int",
     **{
         f"{kind.capitalize()}_{name}": kinds
-        for kind in ("comm", "type")
+        for kind in ("comm", "type", "win")
         for name, kinds in {
             "create_keyval": "pointer pointer >int value @callback_adapter",
             "set_attr": f"{kind} int value",
@@ -160,7 +168,7 @@ _ATTRIBUTES = {
     },
 }
 _COMMUNICATORS = {
-    **dict.fromkeys(("Comm_rank", "Comm_size", "Comm_test_inter"), "comm >int"),
+    **dict.fromkeys(("Comm_rank", "Comm_size", "Comm_test_inter", "Comm_remote_size"), "comm >int"),
     "Comm_compare": "comm comm >int",
     "Comm_dup": "comm >comm",
     "Comm_dup_with_info": "comm info? >comm",
@@ -171,7 +179,11 @@ _COMMUNICATORS = {
     "Comm_create": "comm group >comm",
     "Comm_create_group": "comm group int >comm",
     **dict.fromkeys(("Comm_free", "Comm_disconnect"), "&comm"),
-    "Comm_group": "comm >group",
+    **dict.fromkeys(("Comm_group", "Comm_remote_group"), "comm >group"),
+    "Comm_create_from_group": "group string info? errhandler? >comm",
+    "Intercomm_create": "comm int comm! int int >comm",
+    "Intercomm_create_from_groups": "group int group? int string info? errhandler? >comm",
+    "Intercomm_merge": "comm int >comm",
     "Comm_get_parent": ">comm",
     "Comm_set_info": "comm info?",
     "Comm_get_info": "comm >info",
@@ -245,20 +257,31 @@ _FILE_STEPS = {
     "delete": "string info?",
     "sync": "file",
     "get_size": "file >aint",
-    "set_size": "file aint",
-    "seek": "file aint int",
-    **{
-        f"{name}{position}{suffix}": f"file {offset} {buffer} count type >status"
-        for name, buffer in (("read", ">buffer"), ("write", "buffer"))
-        for position, offset in (("", ""), ("_at", "aint"))
-        for suffix in ("", "_all")
-    },
+    **dict.fromkeys(("set_size", "preallocate"), "file aint"),
+    **dict.fromkeys(("seek", "seek_shared"), "file aint int"),
+}
+# By the prefix and the suffix of the names of reads and writes: their last parameters.
+_TRANSFER_FORMS = {
+    **{("", suffix): ">status" for suffix in ("", "_all", "_at", "_at_all", "_shared", "_ordered")},
+    **{("i", suffix): ">request" for suffix in ("", "_all", "_at", "_at_all", "_shared")},
+    **{("", f"{suffix}_begin"): "" for suffix in ("_all", "_at_all", "_ordered")},
+}
+FILE_TRANSFERS = {
+    f"File_{prefix}{name}{suffix}": f"file {'aint' * ('_at' in suffix)} {buffer} count type {last}"
+    for name, buffer in (("read", ">buffer"), ("write", "buffer"))
+    for (prefix, suffix), last in _TRANSFER_FORMS.items()
 }
 _FILES = {
-    **{f"File_{name}": f"{kinds} @file_adapter" for name, kinds in _FILE_STEPS.items()},
+    **{f"File_{name}": f"{kinds} @system_adapter" for name, kinds in _FILE_STEPS.items()},
+    **{name: f"{kinds} @system_adapter" for name, kinds in FILE_TRANSFERS.items()},
+    **{
+        name.replace("_begin", "_end"): "file location >status"
+        for name in FILE_TRANSFERS
+        if "_begin" in name
+    },
     "File_set_view": "file aint type type string info?",
     "File_get_view": "file >aint >type >type >string",
-    "File_get_position": "file >aint",
+    **dict.fromkeys(("File_get_position", "File_get_position_shared"), "file >aint"),
     "File_get_byte_offset": "file aint >aint",
     **dict.fromkeys(("File_get_type_extent", "File_get_type_extent_c"), "file type >aint"),
     **dict.fromkeys(("File_get_amode", "File_get_atomicity"), "file >int"),
@@ -271,17 +294,61 @@ _FILES = {
     "File_get_errhandler": "file? >errhandler",
     "File_call_errhandler": "file? int",
 }
+_TARGET = "rank aint count type"
+_ACCESSES = {
+    "Put": f"buffer count type {_TARGET} win",
+    "Get": f">buffer count type {_TARGET} win",
+    "Accumulate": f"buffer count type {_TARGET} op win",
+    "Get_accumulate": f"buffer count type >buffer count type {_TARGET} op win",
+}
+_WINDOW_ROUTINES = {
+    "create": "location aint count info? comm >win @system_adapter",
+    **dict.fromkeys(
+        ("allocate", "allocate_shared"), "aint count info? comm >pointer >win @system_adapter"
+    ),
+    "create_dynamic": "info? comm >win @system_adapter",
+    "free": "&win @system_adapter",
+    "attach": "win location aint",
+    "detach": "win location",
+    "shared_query": "win rank >aint >count >pointer",
+    **dict.fromkeys(("fence", "lock_all"), "assertion win"),
+    **dict.fromkeys(("post", "start"), "group assertion win"),
+    **dict.fromkeys(
+        ("complete", "wait", "unlock_all", "flush_all", "flush_local_all", "sync"), "win"
+    ),
+    "test": "win >int",
+    "lock": "lock rank assertion win",
+    **dict.fromkeys(("unlock", "flush", "flush_local"), "rank win"),
+    "get_group": "win >group",
+    "set_info": "win info?",
+    "get_info": "win >info",
+    "create_errhandler": "pointer >errhandler @callback_adapter",
+    "set_errhandler": "win errhandler",
+    "get_errhandler": "win >errhandler",
+    "call_errhandler": "win int",
+}
+_WINDOWS = {
+    **_ACCESSES,
+    **{f"R{name.lower()}": f"{kinds} >request" for name, kinds in _ACCESSES.items()},
+    "Fetch_and_op": "location location type rank aint op win",
+    "Compare_and_swap": "location location location type rank aint win",
+    **{f"Win_{name}": kinds for name, kinds in _WINDOW_ROUTINES.items()},
+}
+
 # Only the client calls these. They have no entry point.
 _INTERNAL = {
     "Count_neighbors": "pointer >int >int >int",
     "Create_section_type": "int aint[0] aint aint type >type",
     "Raise_error": "int string",
+    "Raise_code": "int",
     "Refuse_call": "string",
 }
 # local_routines.h has a function `run_NAME` for each, which takes the converted arguments.
-LOCAL_NAMES = frozenset(("Abort", "Get_address", "Address", "Alloc_mem", "Free_mem"))
+LOCAL_NAMES = frozenset(
+    ("Abort", "Get_address", "Address", "Alloc_mem", "Free_mem", "Grequest_start")
+)
 
-_PARAMETER = re.compile(r"(c:|@)?([>&]?)(\w+)(\??)(?:\[(\w*)\])?")
+_PARAMETER = re.compile(r"(c:|@)?([>&]?)(\w+)([?!]?)(?:\[(\w*)\])?")
 
 
 class Parameter(NamedTuple):
@@ -294,6 +361,7 @@ class Parameter(NamedTuple):
     direction: str
     length: str | None
     is_nullable: bool
+    is_unchecked: bool
     is_c_only: bool
     is_hidden: bool
 
@@ -314,8 +382,10 @@ def _parse_parameter(text: str) -> Parameter:
     match = _PARAMETER.fullmatch(text)
     if match is None:
         raise ValueError(f"{text!r} is not a kind of parameter.")
-    prefix, direction, kind, question_mark, length = match.groups()
-    return Parameter(kind, direction, length, bool(question_mark), prefix == "c:", prefix == "@")
+    prefix, direction, kind, mark, length = match.groups()
+    return Parameter(
+        kind, direction, length, mark == "?", mark == "!", prefix == "c:", prefix == "@"
+    )
 
 
 def _parse_routines(signatures: dict[str, str]) -> dict[str, Routine]:
@@ -329,26 +399,20 @@ def _parse_routines(signatures: dict[str, str]) -> dict[str, Routine]:
 
 
 ROUTINES = _parse_routines(
-    _COMMUNICATION | _ENVIRONMENT | _ATTRIBUTES | _COMMUNICATORS | _DATATYPES | _FILES | _INTERNAL
+    _COMMUNICATION
+    | _ENVIRONMENT
+    | _ATTRIBUTES
+    | _COMMUNICATORS
+    | _DATATYPES
+    | _FILES
+    | _WINDOWS
+    | _INTERNAL
 )
 
 # The other routines of the libraries' headers. The client defines them, so that a program that
 # imports one still loads. "." is an empty suffix, and "*" adds the form with "_c".
 _REFUSED_SUFFIXES = {
-    "File_": "get_position_shared preallocate seek_shared",
-    **dict.fromkeys(
-        ("File_read", "File_write"),
-        """_all_begin* _all_end _at_all_begin* _at_all_end _ordered* _ordered_begin*
-        _ordered_end _shared*""",
-    ),
-    **dict.fromkeys(("File_iread", "File_iwrite"), ".* _all* _at* _at_all* _shared*"),
-    "Win_": """allocate* allocate_shared* attach call_errhandler complete create* create_dynamic
-        create_errhandler create_keyval delete_attr detach fence flush flush_all flush_local
-        flush_local_all free free_keyval get_attr get_errhandler get_group get_info get_name lock
-        lock_all post set_attr set_errhandler set_info set_name shared_query* start sync test unlock
-        unlock_all wait allocate_cptr allocate_shared_cptr shared_query_cptr""",
-    "Comm_": "accept connect create_from_group join remote_group remote_size spawn spawn_multiple",
-    "Intercomm_": "create create_from_groups merge",
+    "Comm_": "accept connect join spawn spawn_multiple",
     "Session_": """attach_buffer* call_errhandler create_errhandler detach_buffer* finalize
         flush_buffer get_errhandler get_info get_nth_pset get_num_psets get_pset_info iflush_buffer
         init set_errhandler set_info""",
@@ -363,11 +427,9 @@ _REFUSED_SUFFIXES = {
         session_create session_free start stop write""",
     "T_": """enum_get_info enum_get_item finalize init_thread source_get_info source_get_num
         source_get_timestamp""",
-    "": """Accumulate* Compare_and_swap Fetch_and_op Get* Get_accumulate* Put* Raccumulate* Rget*
-        Rget_accumulate* Rput* Close_port Open_port Lookup_name Publish_name Unpublish_name
-        Get_hw_resource_info Grequest_complete Grequest_start Group_from_session_pset
-        Pack_external* Pack_external_size* Unpack_external* Register_datarep* Parrived Pready
-        Pready_list Pready_range Precv_init Psend_init""",
+    "": """Close_port Open_port Lookup_name Publish_name Unpublish_name Get_hw_resource_info
+        Group_from_session_pset Register_datarep* Parrived Pready Pready_list Pready_range
+        Precv_init Psend_init""",
 }
 # The same for the extensions, after "MPIX_". PETSc imports some.
 _REFUSED_EXTENSION_SUFFIXES = {

@@ -23,6 +23,7 @@ _OBJECT_KINDS = {
     "op": ("operations", "operation", ErrorClass.OP),
     "info": ("infos", "info object", ErrorClass.INFO),
     "file": ("files", "file", ErrorClass.FILE),
+    "win": ("windows", "window", ErrorClass.WIN),
     "errhandler": ("error_handlers", "error handler", ErrorClass.ERRHANDLER),
 }
 _NULL_HANDLES = {item.kind: item.handle for item in PREDEFINED_HANDLES if "_NULL" in item.name}
@@ -54,7 +55,7 @@ def get_object(context: Context, kind: str, handle: int) -> Any:
 
 def _get_format(context: Context, routine: Routine, kind: str) -> str:
     """Return the `struct` code of one item."""
-    is_wide = kind in ("aint", "address") or (kind == "count" and routine.is_large)
+    is_wide = kind in ("aint", "address", "pointer") or (kind == "count" and routine.is_large)
     is_wide = is_wide or (kind == "file" and not context.call.binding)  # It is a pointer there.
     return "q" if is_wide or (kind == "oldaint" and not context.is_fortran) else "i"
 
@@ -85,7 +86,7 @@ def _decode_input(context: Context, routine: Routine, parameter: Parameter, argu
         if kind == "rank":
             ranks = {context.integers[name]: MPICH.integers[name] for name in _SPECIAL_RANKS}
             values = tuple(ranks.get(rank, rank) for rank in values)
-    if kind in _OBJECT_KINDS:
+    if kind in _OBJECT_KINDS and not parameter.is_unchecked:
         if parameter.is_nullable and argument == _NULL_HANDLES[kind]:
             return None
         values = [get_object(context, kind, handle) for handle in values]

@@ -1,4 +1,4 @@
-"""The keyvals, attributes and names of communicators and datatypes."""
+"""The keyvals, attributes and names of communicators, datatypes and windows."""
 
 import itertools
 from collections.abc import Iterable
@@ -20,17 +20,17 @@ from tideover.mpi.objects.context import (
     unpack_integers,
 )
 from tideover.mpi.objects.errors import get_last_used_code
-from tideover.mpi.objects.tables import Attribute, Communicator, Datatype, Keyval, Tables
+from tideover.mpi.objects.tables import Attribute, Communicator, Datatype, Keyval, Tables, Window
 
-Owner = Communicator | Datatype
+Owner = Communicator | Datatype | Window
 
 
 def _get_kind(owner: Owner) -> str:
-    return "comm" if isinstance(owner, Communicator) else "type"
+    return {Communicator: "comm", Datatype: "type", Window: "win"}[type(owner)]
 
 
 def _get_routine_kind(context: Context) -> str:
-    return "type" if context.call.name.startswith("Type_") else "comm"
+    return {"Type": "type", "Win": "win"}.get(context.call.name.partition("_")[0], "comm")
 
 
 def _get_keyval(context: Context, handle: int) -> Keyval:
@@ -40,7 +40,7 @@ def _get_keyval(context: Context, handle: int) -> Keyval:
     return keyval
 
 
-@register_handler("Comm_create_keyval", "Type_create_keyval", "Keyval_create")
+@register_handler("Comm_create_keyval", "Type_create_keyval", "Win_create_keyval", "Keyval_create")
 def create_keyval(
     context: Context, copy_function: int, delete_function: int, extra_state: int, adapter: int
 ) -> int:
@@ -59,10 +59,12 @@ def _release_keyval(tables: Tables, handle: int) -> None:
 
 
 def _list_owners(tables: Tables) -> Iterable[Owner]:
-    return itertools.chain(tables.communicators.values(), tables.datatypes.values())
+    return itertools.chain(
+        tables.communicators.values(), tables.datatypes.values(), tables.windows.values()
+    )
 
 
-@register_handler("Comm_free_keyval", "Type_free_keyval", "Keyval_free")
+@register_handler("Comm_free_keyval", "Type_free_keyval", "Win_free_keyval", "Keyval_free")
 def free_keyval(context: Context, handle: int) -> int:
     attribute_count = sum(handle in owner.attributes for owner in _list_owners(context.tables))
     is_owned = _get_keyval(context, handle).reference_count > attribute_count
@@ -163,7 +165,7 @@ def _delete_value(context: Context, owner: Owner, keyval: int) -> Callback | Non
     return _start_deletion(context, owner, _get_keyval(context, keyval).handle)
 
 
-@register_handler("Comm_set_attr", "Type_set_attr", "Attr_put")
+@register_handler("Comm_set_attr", "Type_set_attr", "Win_set_attr", "Attr_put")
 def set_attribute(context: Context, owner: Owner, keyval: int, value: int) -> Callback | None:
     if callback := _delete_value(context, owner, keyval):
         return callback
@@ -172,7 +174,7 @@ def set_attribute(context: Context, owner: Owner, keyval: int, value: int) -> Ca
     return None
 
 
-@register_handler("Comm_delete_attr", "Type_delete_attr", "Attr_delete")
+@register_handler("Comm_delete_attr", "Type_delete_attr", "Win_delete_attr", "Attr_delete")
 def delete_attribute(context: Context, owner: Owner, keyval: int) -> Callback | None:
     if callback := _delete_value(context, owner, keyval):
         return callback
@@ -180,11 +182,13 @@ def delete_attribute(context: Context, owner: Owner, keyval: int) -> Callback | 
     return None
 
 
-@register_handler("Comm_get_attr", "Type_get_attr", "Attr_get", is_cached=True)
+@register_handler("Comm_get_attr", "Type_get_attr", "Win_get_attr", "Attr_get", is_cached=True)
 def get_attribute(
     context: Context, owner: Owner, keyval: int, slots_address: int
 ) -> tuple[int | None, bool]:
-    name = find_predefined_keyval(context.abi, keyval) if _get_kind(owner) == "comm" else None
+    name = find_predefined_keyval(context.abi, _get_kind(owner), keyval)
+    if name is not None and isinstance(owner, Window):
+        return _get_window_attribute(context, owner, name), True
     if name is None:
         attribute = owner.attributes.get(_get_keyval(context, keyval).handle)
         if attribute is None:
@@ -196,7 +200,7 @@ def get_attribute(
         if value is None:
             return None, False
         value = get_last_used_code(context) if name == "LASTUSEDCODE" else value
-        attribute = Attribute(value, True, PREDEFINED_KEYVALS.index(name))
+        attribute = Attribute(value, True, PREDEFINED_KEYVALS["comm"].index(name))
     if context.is_fortran or not attribute.is_fortran:
         return attribute.value, True
     if attribute.slot is None:
@@ -206,21 +210,36 @@ def get_attribute(
     return address, True
 
 
+def _get_window_attribute(context: Context, window: Window, name: str) -> int:
+    """C gets a pointer to each value but the base."""
+    rank = context.tables.communicators[window.communicator].rank
+    values = {
+        "WIN_SIZE": window.sizes[rank],
+        "WIN_DISP_UNIT": window.units[rank],
+        "WIN_CREATE_FLAVOR": context.integers[f"WIN_FLAVOR_{window.flavor}"],
+        "WIN_MODEL": context.integers["WIN_UNIFIED"],
+    }
+    if context.is_fortran or name not in values:
+        return values.get(name, window.base)
+    context.write_integers(window.attributes_address, list(values.values()), "q")
+    return window.attributes_address + 8 * list(values).index(name)
+
+
 def _find_free_slot(tables: Tables) -> int:
     used = {item.slot for owner in _list_owners(tables) for item in owner.attributes.values()}
-    for slot in range(len(PREDEFINED_KEYVALS), ATTRIBUTE_SLOT_COUNT):
+    for slot in range(len(PREDEFINED_KEYVALS["comm"]), ATTRIBUTE_SLOT_COUNT):
         if slot not in used:
             return slot
     raise MpiError(ErrorClass.NO_MEM, f"C reads over {len(used)} attributes that Fortran has set.")
 
 
-@register_handler("Comm_set_name", "Type_set_name")
+@register_handler("Comm_set_name", "Type_set_name", "Win_set_name")
 def set_name(context: Context, owner: Owner, name: bytes) -> None:
     owner.name = name[: context.integers["MAX_OBJECT_NAME"] - 1]
 
 
-@register_handler("Comm_get_name", "Type_get_name")
+@register_handler("Comm_get_name", "Type_get_name", "Win_get_name")
 def get_name(context: Context, owner: Owner | None) -> tuple[bytes, int]:
-    null_name = b"MPI_COMM_NULL" if _get_routine_kind(context) == "comm" else b"MPI_DATATYPE_NULL"
-    name = null_name if owner is None else owner.name
+    kind = _get_routine_kind(context).replace("type", "datatype")
+    name = f"MPI_{kind.upper()}_NULL".encode() if owner is None else owner.name
     return name, len(name)

@@ -4,7 +4,7 @@ import hashlib
 from collections.abc import Sequence
 
 from tideover.mpi.calls import Callback, Fatal, Invoke, Scratch
-from tideover.mpi.interface.abi import CONGRUENT, HANDLES, IDENT, UNDEFINED, ErrorClass
+from tideover.mpi.interface.abi import HANDLES, UNDEFINED, ErrorClass
 from tideover.mpi.objects import attributes, errors
 from tideover.mpi.objects.context import (
     Context,
@@ -15,17 +15,47 @@ from tideover.mpi.objects.context import (
     register_handler,
     unpack_integers,
 )
-from tideover.mpi.objects.groups import compare_members
+from tideover.mpi.objects.groups import compare_members, get_group_rank
 from tideover.mpi.objects.infos import create_info
 from tideover.mpi.objects.tables import Communicator, Group, Info, Topology
 
 _FIRST_DERIVED_CONTEXT = 2**16
 
 
-def _hash_integers(values: Sequence[int]) -> int:
+def hash_integers(values: Sequence[int]) -> int:
     """Return an even number from `_FIRST_DERIVED_CONTEXT` to below 2**62."""
     digest = hashlib.blake2b(pack_integers(values, "q"), digest_size=8).digest()
     return int.from_bytes(digest) % (2**62 - _FIRST_DERIVED_CONTEXT) + _FIRST_DERIVED_CONTEXT & ~1
+
+
+def check_intracommunicator(communicator: Communicator) -> None:
+    check_argument(not communicator.remote_members, "It is an intercommunicator.", ErrorClass.COMM)
+
+
+def count_creation(parent: Communicator, sequence_key: int) -> int:
+    parent.creation_counts[sequence_key] = parent.creation_counts.get(sequence_key, 0) + 1
+    return parent.creation_counts[sequence_key]
+
+
+def add_communicator(
+    context: Context,
+    keys: Sequence[int],
+    members: tuple[int, ...],
+    remote_members: tuple[int, ...],
+    error_handler: int,
+    topology: Topology | None = None,
+) -> int:
+    """Return MPI_COMM_NULL unless the rank is in `members`. `keys` are equal on all members."""
+    tables, world_rank = context.tables, context.call.rank
+    if world_rank not in members:
+        return HANDLES["COMM_NULL"]
+    handle = tables.allocate_handle("comm")
+    errors.retain_error_handler(tables, error_handler)
+    communicator = Communicator(handle, 0, members, members.index(world_rank), error_handler)
+    communicator.topology, communicator.remote_members = topology, remote_members
+    communicator.context = hash_integers((*keys, *communicator.all_members))
+    tables.communicators[handle] = communicator
+    return handle
 
 
 def create_communicator(
@@ -34,26 +64,19 @@ def create_communicator(
     members: tuple[int, ...],
     topology: Topology | None = None,
     sequence_key: int = 0,
+    remote_members: tuple[int, ...] | None = None,
 ) -> int:
-    """Return MPI_COMM_NULL unless the rank is in `members`.
+    """Without `remote_members`, `parent` must be an intracommunicator.
 
     The ranks that call this with one `sequence_key` must do so in the same order. 0 is the key
     of all ranks of `parent`.
     """
-    count = parent.creation_counts[sequence_key] = parent.creation_counts.get(sequence_key, 0) + 1
-    tables, world_rank = context.tables, context.call.rank
-    if world_rank not in members:
-        return HANDLES["COMM_NULL"]
-    handle = tables.allocate_handle("comm")
-    tables.communicators[handle] = Communicator(
-        handle,
-        _hash_integers((parent.context, sequence_key, count, *members)),
-        members,
-        members.index(world_rank),
-        errors.retain_error_handler(tables, parent.error_handler),
-        topology=topology,
+    if remote_members is None:
+        check_intracommunicator(parent)
+    keys = parent.context, sequence_key, count_creation(parent, sequence_key)
+    return add_communicator(
+        context, keys, members, remote_members or (), parent.error_handler, topology
     )
-    return handle
 
 
 def remove_communicator(context: Context, communicator: Communicator) -> None:
@@ -68,7 +91,9 @@ def gather_integers(communicator: Communicator, values: Sequence[int], *state: o
     """The next stage's scratch has the `values` of each rank."""
     data, integer = pack_integers(values), HANDLES["INT"]
     arguments = -1, 0, integer, Scratch(0), len(values), integer, communicator.handle  # In place.
-    return Invoke("Allgather", arguments, data * len(communicator.members), encode_state(*state))
+    return Invoke(
+        "Allgather", arguments, data * len(communicator.all_members), encode_state(*state)
+    )
 
 
 @register_handler("Comm_rank", is_cached=True)
@@ -83,7 +108,7 @@ def get_size(context: Context, communicator: Communicator) -> int:
 
 @register_handler("Comm_test_inter", is_cached=True)
 def is_intercommunicator(context: Context, communicator: Communicator) -> bool:
-    return False
+    return bool(communicator.remote_members)
 
 
 @register_handler("Comm_get_parent")
@@ -94,8 +119,9 @@ def get_parent(context: Context) -> int:
 @register_handler("Comm_compare")
 def compare_communicators(context: Context, first: Communicator, second: Communicator) -> int:
     if first is second:
-        return IDENT
-    return max(compare_members(first.members, second.members), CONGRUENT)
+        return context.integers["IDENT"]
+    pairs = (first.members, second.members), (first.remote_members, second.remote_members)
+    return max(*(compare_members(context, *pair) for pair in pairs), context.integers["CONGRUENT"])
 
 
 @register_handler("Comm_dup", "Comm_dup_with_info")
@@ -104,7 +130,9 @@ def duplicate_communicator(
 ) -> int | Callback:
     handle = attributes.get_duplicate_handle(context)
     if handle is None:
-        handle = create_communicator(context, original, original.members, original.topology)
+        handle = create_communicator(
+            context, original, original.members, original.topology, 0, original.remote_members
+        )
         set_hints(context, context.tables.communicators[handle], info)
     duplicate = context.tables.communicators[handle]
     try:
@@ -130,9 +158,15 @@ def split_communicator(
         return gather_integers(parent, (color, key))
     context.check_invoked_routine()
     values = unpack_integers(context.call.scratch)
-    rows = enumerate(zip(values[::2], values[1::2], strict=True))
-    order = sorted((key, rank) for rank, (other, key) in rows if other == color != UNDEFINED)
-    return create_communicator(context, parent, tuple(parent.members[rank] for _, rank in order))
+    rows = zip(parent.all_members, values[::2], values[1::2], strict=True)
+    keys = {member: key for member, other, key in rows if other == color != UNDEFINED}
+    members, remote_members = (
+        tuple(sorted((member for member in group if member in keys), key=keys.__getitem__))
+        for group in (parent.members, parent.remote_members)
+    )
+    if parent.remote_members and not remote_members:
+        members = ()
+    return create_communicator(context, parent, members, remote_members=remote_members)
 
 
 @register_handler("Comm_split_type")
@@ -159,8 +193,11 @@ def _check_subgroup(parent: Communicator, group: Group) -> None:
 
 
 @register_handler("Comm_create")
-def create_from_group(context: Context, parent: Communicator, group: Group) -> int:
+def create_from_group(context: Context, parent: Communicator, group: Group) -> int | Invoke:
     _check_subgroup(parent, group)
+    if parent.remote_members:
+        key = get_group_rank(context, group)
+        return split_communicator(context, parent, UNDEFINED if key == UNDEFINED else 0, key)
     return create_communicator(context, parent, group.members)
 
 
@@ -170,7 +207,7 @@ def create_within_group(context: Context, parent: Communicator, group: Group, ta
     check_argument(tag >= 0, f"The tag {tag} is negative.", ErrorClass.TAG)
     if context.call.rank not in group.members:
         return HANDLES["COMM_NULL"]
-    sequence_key = _hash_integers((tag, *group.members))
+    sequence_key = hash_integers((tag, *group.members))
     return create_communicator(context, parent, group.members, sequence_key=sequence_key)
 
 

@@ -70,7 +70,7 @@ class Context:
     def check_invoked_routine(self) -> None:
         """Raise the error of the previous stage's `Invoke`."""
         if self.call.result:
-            raise MpiError(self.call.result, "The exchange between the ranks has failed.")
+            raise MpiError(self.call.result, "The engine has refused a step of the routine.")
 
 
 def pack_integers(values: Sequence[int], code: str = "i") -> bytes:

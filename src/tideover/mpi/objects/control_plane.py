@@ -25,12 +25,16 @@ from tideover.mpi.objects import (  # noqa: F401
     datatypes,
     environment,
     errors,
+    external_format,
+    file_transfers,
     files,
     groups,
     infos,
+    intercommunicators,
     request_statuses,
     topologies,
     type_constructors,
+    windows,
 )
 from tideover.mpi.objects.arguments import (
     check_output_addresses,
@@ -39,7 +43,13 @@ from tideover.mpi.objects.arguments import (
     write_outputs,
 )
 from tideover.mpi.objects.context import HANDLERS, Context, Handler, MpiError
-from tideover.mpi.objects.tables import create_tables, decode_tables, encode_tables
+from tideover.mpi.objects.tables import (
+    BRIDGE_CONTEXT,
+    BRIDGE_HANDLE,
+    create_tables,
+    decode_tables,
+    encode_tables,
+)
 from tideover.mpi.objects.type_maps import describe_map
 
 
@@ -88,6 +98,8 @@ class RankControlPlane:
         return Fatal(f"Rank {call.rank} called MPI_{call.name} {time}.")
 
     def describe_communicator(self, handle: int) -> CommunicatorDescriptor | None:
+        if handle == BRIDGE_HANDLE:
+            return CommunicatorDescriptor(BRIDGE_CONTEXT, tuple(range(self._rank_count)))
         communicator = self._tables.communicators.get(handle)
         if communicator is None or not self._tables.is_active:
             return None
@@ -125,9 +137,9 @@ def _run_handler(context: Context, routine: Routine, handler: Handler) -> Outcom
 
 
 def _find_owner(call: Call, routine: Routine) -> int:
-    """Return the handle of the call's file or first communicator, or 0."""
+    """Return the handle of the call's file, window or first communicator, or 0."""
     for parameter, argument in zip(routine.parameters, call.arguments, strict=True):
-        if parameter.kind in ("comm", "file") and parameter.direction != ">":
+        if parameter.kind in ("comm", "file", "win") and parameter.direction != ">":
             if not parameter.direction:
                 return argument
             with contextlib.suppress(OSError):

@@ -1,18 +1,18 @@
 """Start-up and shutdown, queries about the library, operations and buffers."""
 
 from tideover.mpi.calls import Callback, Fatal
-from tideover.mpi.interface.abi import HANDLES, ErrorClass
+from tideover.mpi.interface.abi import HANDLES, STANDARD, ErrorClass
 from tideover.mpi.objects.attributes import delete_attributes
 from tideover.mpi.objects.context import Context, check_argument, register_handler
 from tideover.mpi.objects.infos import create_info
 from tideover.mpi.objects.tables import Communicator, Operation
 
-_THREAD_SINGLE, _THREAD_MULTIPLE = 0, 3
+_THREAD_LEVELS = "THREAD_SINGLE", "THREAD_FUNNELED", "THREAD_SERIALIZED", "THREAD_MULTIPLE"
 
 
 @register_handler("Init", needs_init=False)
 def initialize(context: Context, thread: int, application_index: int) -> None:
-    initialize_threads(context, _THREAD_SINGLE, thread, application_index)
+    initialize_threads(context, context.integers["THREAD_SINGLE"], thread, application_index)
 
 
 @register_handler("Init_thread", needs_init=False)
@@ -21,7 +21,8 @@ def initialize_threads(
 ) -> int:
     tables = context.tables
     check_argument(tables.thread_level is None, "MPI is initialized already.", ErrorClass.OTHER)
-    tables.thread_level = min(max(required_level, _THREAD_SINGLE), _THREAD_MULTIPLE)
+    levels = [context.integers[name] for name in _THREAD_LEVELS]
+    tables.thread_level = next((level for level in levels if level >= required_level), levels[-1])
     tables.main_thread, tables.application_index = thread, application_index
     context.call.invalidate(0)
     return tables.thread_level
@@ -71,8 +72,7 @@ def get_version(context: Context) -> tuple[int, int]:
 
 @register_handler("Abi_get_version", needs_init=False)
 def get_standard_abi_version(context: Context) -> tuple[int, int]:
-    """Neither ABI is the standard one of MPI 5."""
-    return -1, -1
+    return (1, 0) if context.abi is STANDARD else (-1, -1)
 
 
 @register_handler("Abi_get_info", needs_init=False)

@@ -15,24 +15,26 @@ from tideover.mpi.objects.context import (
     encode_state,
     register_handler,
 )
-from tideover.mpi.objects.tables import Communicator, ErrorHandler, File, Tables, UserError
+from tideover.mpi.objects.tables import Communicator, ErrorHandler, File, Tables, UserError, Window
 
-Owner = Communicator | File | None  # Of an error handler. None is MPI_FILE_NULL.
+Owner = Communicator | Window | File | None  # Of an error handler. None is MPI_FILE_NULL.
+_OWNER_KINDS: dict[type, str] = {Communicator: "comm", Window: "win"}
 _HANDLED = "error handled"  # The state while the program's error handler runs.
 # As in MPICH, a code has its class in the low bits. The others select one of the latest messages.
 _CLASS_BIT_COUNT, _MESSAGE_COUNT = 7, 64
 
 
 def apply_error_handler(context: Context, error: MpiError, handle: int) -> Outcome:
-    """`handle` is the call's communicator or file. An invalid one selects the default."""
+    """`handle` is the call's communicator, window or file. An invalid one selects the default."""
     tables, code = context.tables, error.code
     if code is None:
         code = convert_error_class(error.error_class, context.abi)
-        if not context.is_open_mpi and error.error_class != context.integers["ERR_IN_STATUS"]:
+        if not context.is_open_mpi and error.error_class != ErrorClass.IN_STATUS:
             tables.error_count += 1
             code |= (1 + tables.error_count % _MESSAGE_COUNT) << _CLASS_BIT_COUNT
             tables.error_messages[code >> _CLASS_BIT_COUNT] = f"MPI_{context.call.name}: {error}"
-    owner: Owner = tables.communicators.get(handle) or _get_default_communicator(tables)
+    owner: Owner = tables.communicators.get(handle) or tables.windows.get(handle)
+    owner = owner or _get_default_communicator(tables)
     if context.call.name.startswith("File_"):
         owner = tables.files.get(handle)
     return _call_error_handler(context, owner, code, str(error), code)
@@ -63,7 +65,7 @@ def _call_error_handler(
         handler.adapter,
         handler.function,
         handler.binding,
-        ("comm" if isinstance(owner, Communicator) else "file", owner.handle if owner else 0),
+        (_OWNER_KINDS.get(type(owner), "file"), owner.handle if owner else 0),
         [(code, True), (0, False)],
         encode_state(_HANDLED, result),
         is_owner_reference=True,
@@ -89,13 +91,20 @@ def raise_error(context: Context, error_class: int, message: bytes) -> None:
     raise MpiError(error_class, message.decode())
 
 
-@register_handler("Comm_call_errhandler", "File_call_errhandler")
+@register_handler("Raise_code")
+def raise_code(context: Context, code: int) -> None:
+    raise MpiError(ErrorClass.OTHER, f"A generalized request's callback returned {code}.", code)
+
+
+@register_handler("Comm_call_errhandler", "Win_call_errhandler", "File_call_errhandler")
 def call_error_handler(context: Context, owner: Owner, code: int) -> object:
     message = _describe_code(context, code).decode(errors="replace")
     return _call_error_handler(context, owner, code, message, 0) or None
 
 
-@register_handler("Comm_create_errhandler", "File_create_errhandler", "Errhandler_create")
+@register_handler(
+    "Comm_create_errhandler", "File_create_errhandler", "Win_create_errhandler", "Errhandler_create"
+)
 def create_error_handler(context: Context, function: int, adapter: int) -> int:
     check_argument(function, "The function is a null pointer.")
     handle = context.tables.allocate_handle("errhandler")
@@ -117,7 +126,9 @@ def release_error_handler(tables: Tables, handle: int) -> None:
         tables.release_handle("errhandler", handle)
 
 
-@register_handler("Comm_set_errhandler", "File_set_errhandler", "Errhandler_set")
+@register_handler(
+    "Comm_set_errhandler", "File_set_errhandler", "Win_set_errhandler", "Errhandler_set"
+)
 def set_error_handler(context: Context, owner: Owner, handler: ErrorHandler) -> None:
     previous_handle = _get_handler_handle(context.tables, owner)
     if owner:
@@ -128,7 +139,9 @@ def set_error_handler(context: Context, owner: Owner, handler: ErrorHandler) -> 
     release_error_handler(context.tables, previous_handle)
 
 
-@register_handler("Comm_get_errhandler", "File_get_errhandler", "Errhandler_get")
+@register_handler(
+    "Comm_get_errhandler", "File_get_errhandler", "Win_get_errhandler", "Errhandler_get"
+)
 def get_error_handler(context: Context, owner: Owner) -> int:
     return retain_error_handler(context.tables, _get_handler_handle(context.tables, owner))
 
@@ -137,6 +150,7 @@ def get_error_handler(context: Context, owner: Owner) -> int:
 def free_error_handler(context: Context, handler: ErrorHandler) -> int:
     tables = context.tables
     owners: list[Owner] = [None, *tables.communicators.values(), *tables.files.values()]
+    owners += tables.windows.values()
     user_count = sum(_get_handler_handle(tables, item) == handler.handle for item in owners)
     is_owned = not handler.function or handler.reference_count > user_count
     check_argument(is_owned, "The error handler has been freed.", ErrorClass.ERRHANDLER)

@@ -1,89 +1,96 @@
-"""Blocking MPI-IO. Each rank reads and writes exactly its own bytes, and takes no lock."""
+"""The files of MPI-IO: their lifetime, sizes, views and pointers."""
 
 import os
 import re
 
-from tideover.mpi.calls import Callback, Fatal
-from tideover.mpi.interface.abi import HANDLES, ErrorClass, FileOperation
+from tideover.mpi.calls import Fatal
+from tideover.mpi.interface.abi import HANDLES, SystemOperation
 from tideover.mpi.objects import errors
-from tideover.mpi.objects.communicators import create_communicator, remove_communicator
-from tideover.mpi.objects.context import Context, check_argument, pack_integers, register_handler
+from tideover.mpi.objects.communicators import (
+    check_intracommunicator,
+    create_communicator,
+    remove_communicator,
+)
+from tideover.mpi.objects.context import Context, check_argument, register_handler
 from tideover.mpi.objects.datatypes import add_datatype
-from tideover.mpi.objects.file_steps import (
-    DATA,
+from tideover.mpi.objects.file_pointers import update_collectively, update_pointer
+from tideover.mpi.objects.file_views import (
+    compute_byte_offset,
+    compute_end_position,
+)
+from tideover.mpi.objects.groups import create_group
+from tideover.mpi.objects.infos import create_info
+from tideover.mpi.objects.steps import (
     Steps,
     agree_on_error,
     call_system,
     check_result,
     create_file_error,
-    create_system_call,
     register_steps,
 )
-from tideover.mpi.objects.file_views import (
-    compute_byte_offset,
-    compute_end_position,
-    list_ranges,
-)
-from tideover.mpi.objects.groups import create_group
-from tideover.mpi.objects.infos import create_info
 from tideover.mpi.objects.tables import Communicator, Datatype, File, FileView, Info
-from tideover.mpi.objects.type_maps import describe_map, get_predefined_maps
+from tideover.mpi.objects.type_maps import get_predefined_maps
+from tideover.mpi.objects.windows import allocate_memory, remove_window, start_progress
 
-# These have the same values in both ABIs.
-_CREATE, _RDONLY, _WRONLY, _RDWR, _DELETE_ON_CLOSE = 1, 2, 4, 8, 16
-_EXCL, _APPEND, _SEQUENTIAL = 64, 128, 256
-_SEEK_SET, _SEEK_CUR, _SEEK_END = 600, 602, 604
-_ACCESS_FLAGS = {_RDONLY: os.O_RDONLY, _WRONLY: os.O_WRONLY, _RDWR: os.O_RDWR}
+_ACCESS_FLAGS = {"RDONLY": os.O_RDONLY, "WRONLY": os.O_WRONLY, "RDWR": os.O_RDWR}
+_MODES = *_ACCESS_FLAGS, "CREATE", "EXCL", "APPEND", "DELETE_ON_CLOSE", "UNIQUE_OPEN", "SEQUENTIAL"
 _DRIVER_PREFIX = re.compile(rb"^(ufs|nfs|lustre|gpfs):", re.IGNORECASE)  # Those of ROMIO.
-_STATUS_IGNORE = 1
 
 
 @register_steps("File_open")
 def open_file(
     context: Context, parent: Communicator, name: bytes, mode: int, info: Info | None
-) -> Steps[int | Fatal]:
+) -> Steps[int]:
     """Rank 0 creates the file before the others open it."""
-    path, flags = (
-        _DRIVER_PREFIX.sub(b"", name),
-        _ACCESS_FLAGS.get(mode & (_RDONLY | _WRONLY | _RDWR)),
-    )
-    if flags is None or (mode & _RDONLY and mode & (_CREATE | _EXCL)):
+    check_intracommunicator(parent)
+    path = _DRIVER_PREFIX.sub(b"", name)
+    modes = tuple(item for item in _MODES if mode & context.integers[f"MODE_{item}"])
+    access_flags = [_ACCESS_FLAGS[item] for item in modes if item in _ACCESS_FLAGS]
+    conflicts = {"RDONLY", "CREATE"}, {"RDONLY", "EXCL"}, {"RDWR", "SEQUENTIAL"}
+    if len(access_flags) != 1 or any(pair <= set(modes) for pair in conflicts):
         raise create_file_error("AMODE", path, f"The access mode {mode} is invalid.")
-    if mode & _SEQUENTIAL:
-        return errors.refuse_call(context, b"MPI_File_open with MPI_MODE_SEQUENTIAL")
-    flags |= os.O_CLOEXEC
-    descriptor = size = 0
+    flags = access_flags[0] | os.O_CLOEXEC
+    descriptor = size = pointer_address = 0
     if not parent.rank:
-        creation_flags = os.O_CREAT | os.O_EXCL * bool(mode & _EXCL) if mode & _CREATE else 0
+        creation_flags = os.O_CREAT | os.O_EXCL * ("EXCL" in modes) if "CREATE" in modes else 0
         descriptor = yield from call_system(
-            context, FileOperation.OPEN, path, flags | creation_flags
+            context, SystemOperation.OPEN, path, flags | creation_flags
         )
     check_result((yield from agree_on_error(parent.handle, descriptor)), path)
     if parent.rank:
-        descriptor = yield from call_system(context, FileOperation.OPEN, path, flags)
-    if mode & _APPEND and descriptor >= 0:
-        size = yield from call_system(context, FileOperation.GET_SIZE, descriptor)
+        descriptor = yield from call_system(context, SystemOperation.OPEN, path, flags)
+    if "APPEND" in modes and descriptor >= 0:
+        size = yield from call_system(context, SystemOperation.GET_SIZE, descriptor)
     error = yield from agree_on_error(parent.handle, min(descriptor, size))
     if error and descriptor >= 0:
-        yield from call_system(context, FileOperation.CLOSE, descriptor)
+        yield from call_system(context, SystemOperation.CLOSE, descriptor)
     check_result(error, path)
+    if not parent.rank:
+        pointer_address = yield from allocate_memory(context, 8)
+        if len(parent.members) > 1:
+            yield from start_progress(context)
+        context.write_integers(pointer_address, [size], "q")
     tables, byte = context.tables, get_predefined_maps()[HANDLES["BYTE"]]
     file = File(
         handle=tables.allocate_handle("file"),
         path=path,
-        mode=mode,
+        modes=modes,
         descriptor=descriptor,
         communicator=create_communicator(context, parent, parent.members),
         error_handler=errors.retain_error_handler(tables, tables.file_error_handler),
         view=FileView(0, byte, byte),
         position=size,
+        window=tables.allocate_handle("win"),
+        pointer_address=pointer_address,
     )
     tables.files[file.handle] = file
+    sizes = [8] * len(parent.members)
+    context.call.add_window(file.window, file.communicator, pointer_address, sizes, sizes)
     return file.handle
 
 
 def _call_on_first_rank(
-    context: Context, file: File, operation: FileOperation, target: int | bytes, value: int = 0
+    context: Context, file: File, operation: SystemOperation, target: int | bytes, value: int = 0
 ) -> Steps[int]:
     """The system call follows all earlier calls of all ranks, and precedes the later ones."""
     result = yield from agree_on_error(file.communicator, 0)
@@ -94,14 +101,17 @@ def _call_on_first_rank(
 
 @register_steps("File_close")
 def close_file(context: Context, file: File) -> Steps[int]:
-    result = yield from call_system(context, FileOperation.CLOSE, file.descriptor)
+    result = yield from call_system(context, SystemOperation.CLOSE, file.descriptor)
     result = yield from agree_on_error(file.communicator, result)
-    if file.mode & _DELETE_ON_CLOSE:
+    if "DELETE_ON_CLOSE" in file.modes:
         result = (
-            yield from _call_on_first_rank(context, file, FileOperation.UNLINK, file.path)
+            yield from _call_on_first_rank(context, file, SystemOperation.UNLINK, file.path)
         ) or result
+    if not result and file.pointer_address:
+        yield from call_system(context, SystemOperation.FREE, file.pointer_address)
     file.descriptor = -1  # Another file may get its number.
     check_result(result, file.path)
+    remove_window(context, file.window)
     remove_communicator(context, context.tables.communicators[file.communicator])
     errors.release_error_handler(context.tables, file.error_handler)
     del context.tables.files[file.handle]
@@ -112,40 +122,51 @@ def close_file(context: Context, file: File) -> Steps[int]:
 @register_steps("File_delete")
 def delete_file(context: Context, name: bytes, info: Info | None) -> Steps[None]:
     path = _DRIVER_PREFIX.sub(b"", name)
-    check_result((yield from call_system(context, FileOperation.UNLINK, path)), path)
+    check_result((yield from call_system(context, SystemOperation.UNLINK, path)), path)
 
 
 @register_steps("File_sync")
 def synchronize_file(context: Context, file: File) -> Steps[None]:
-    check_result((yield from call_system(context, FileOperation.SYNC, file.descriptor)), file.path)
+    check_result(
+        (yield from call_system(context, SystemOperation.SYNC, file.descriptor)), file.path
+    )
 
 
 def _read_size(context: Context, file: File) -> Steps[int]:
-    size = yield from call_system(context, FileOperation.GET_SIZE, file.descriptor)
+    size = yield from call_system(context, SystemOperation.GET_SIZE, file.descriptor)
     return check_result(size, file.path)
 
 
 register_steps("File_get_size")(_read_size)
 
 
-def _check_access(file: File, is_write: bool) -> None:
-    if is_write and file.mode & _RDONLY:
+def check_access(file: File, is_write: bool) -> None:
+    if is_write and "RDONLY" in file.modes:
         raise create_file_error("READ_ONLY", file.path, "It was opened with MPI_MODE_RDONLY.")
-    if not is_write and file.mode & _WRONLY:
+    if not is_write and "WRONLY" in file.modes:
         raise create_file_error("ACCESS", file.path, "It was opened with MPI_MODE_WRONLY.")
 
 
-@register_steps("File_set_size")
+def check_random_access(file: File) -> None:
+    if "SEQUENTIAL" in file.modes:
+        problem = "It was opened with MPI_MODE_SEQUENTIAL."
+        raise create_file_error("UNSUPPORTED_OPERATION", file.path, problem)
+
+
+@register_steps("File_set_size", "File_preallocate")
 def set_size(context: Context, file: File, size: int) -> Steps[None]:
     check_argument(size >= 0, f"The size {size} is negative.")
-    _check_access(file, is_write=True)
+    check_access(file, is_write=True)
+    if context.call.name.endswith("preallocate"):
+        yield from agree_on_error(file.communicator, 0)
+        size = max(size, (yield from _read_size(context, file)))
     result = yield from _call_on_first_rank(
-        context, file, FileOperation.SET_SIZE, file.descriptor, size
+        context, file, SystemOperation.SET_SIZE, file.descriptor, size
     )
     check_result(result, file.path)
 
 
-@register_handler("File_set_view")
+@register_steps("File_set_view")
 def set_view(
     context: Context,
     file: File,
@@ -154,14 +175,18 @@ def set_view(
     filetype: Datatype,
     representation: bytes,
     info: Info | None,
-) -> Fatal | None:
+) -> Steps[Fatal | None]:
     if representation.lower() not in (b"native", b"internal"):
         return errors.refuse_call(context, b"MPI_File_set_view with datarep=%a" % representation)
+    if "SEQUENTIAL" in file.modes and displacement == context.integers["DISPLACEMENT_CURRENT"]:
+        position = yield from update_collectively(context, file, "NO_OP", 0)
+        displacement = compute_byte_offset(file.view, position)
     check_argument(displacement >= 0, f"The displacement {displacement} is negative.")
     view = FileView(displacement, etype.type_map, filetype.type_map)
     is_valid = view.etype.size and not view.filetype.size % view.etype.size
     is_valid = is_valid and (view.filetype.extent > 0 or not view.filetype.size)
     check_argument(is_valid, "The filetype is not a sequence of etypes with a positive extent.")
+    yield from update_collectively(context, file, "REPLACE", 0)
     file.view, file.position = view, 0
     return None
 
@@ -175,64 +200,30 @@ def get_view(context: Context, file: File) -> tuple[int, int, int, bytes]:
     return file.view.displacement, etype, filetype, b"native"
 
 
-def _transfer_data(
-    context: Context, file: File, position: int, address: int, count: int, datatype: Datatype
-) -> Steps[int]:
-    """Return the number of bytes, which the status also gets."""
-    is_write, byte_count = "write" in context.call.name, count * datatype.type_map.size
-    _check_access(file, is_write)
-    check_argument(position >= 0, f"The offset {position} is negative.")
-    check_argument(count >= 0, f"The count {count} is negative.", ErrorClass.COUNT)
-    check_argument(datatype.is_committed, "The datatype is not committed.", ErrorClass.TYPE)
-
-    def create_transfer() -> Callback:
-        layout, items = describe_map(datatype.type_map), (address, count, datatype.handle)
-        if (
-            len(layout.runs) == 1
-            and not layout.axes
-            and byte_count in (layout.runs[0][1], count * layout.extent)
-        ):
-            items = address + layout.runs[0][0], 0, 0  # It needs no packing.
-        ranges = list_ranges(file.view, position, byte_count)
-        operation = FileOperation.WRITE if is_write else FileOperation.READ
-        arguments = file.descriptor, *items, DATA, len(ranges) // 2
-        return create_system_call(context, operation, *arguments, data=pack_integers(ranges, "q"))
-
-    result = 0
-    if byte_count and file.view.filetype.size:
-        result = yield create_transfer
-    if "_all" in context.call.name:  # Programs expect it to be ordered like ROMIO's exchange.
-        result = (yield from agree_on_error(file.communicator, result)) or result
-    check_result(result, file.path)
-    if (status_address := context.call.arguments[-2]) != _STATUS_IGNORE:
-        context.write_integers(status_address, [result % 2**32, result >> 32 << 1], "I")
-    return result
-
-
-@register_steps("File_read_at", "File_read_at_all", "File_write_at", "File_write_at_all")
-def transfer_at_offset(
-    context: Context, file: File, position: int, address: int, count: int, datatype: Datatype
-) -> Steps[None]:
-    yield from _transfer_data(context, file, position, address, count, datatype)
-
-
-@register_steps("File_read", "File_read_all", "File_write", "File_write_all")
-def transfer_at_pointer(
-    context: Context, file: File, address: int, count: int, datatype: Datatype
-) -> Steps[None]:
-    byte_count = yield from _transfer_data(context, file, file.position, address, count, datatype)
-    file.position += byte_count // file.view.etype.size
-
-
-@register_steps("File_seek")
+@register_steps("File_seek", "File_seek_shared")
 def move_pointer(context: Context, file: File, offset: int, whence: int) -> Steps[None]:
-    check_argument(whence in (_SEEK_SET, _SEEK_CUR, _SEEK_END), f"{whence=} is unknown.")
-    if whence == _SEEK_CUR:
+    origins = {context.integers[f"SEEK_{name}"]: name for name in ("SET", "CUR", "END")}
+    check_argument(whence in origins, f"{whence=} is unknown.")
+    check_random_access(file)
+    is_shared = context.call.name.endswith("shared")
+    if origins[whence] == "CUR" and is_shared:
+        offset += yield from update_collectively(context, file, "NO_OP", 0)
+    elif origins[whence] == "CUR":
         offset += file.position
-    elif whence == _SEEK_END:
+    elif origins[whence] == "END":
+        if is_shared:
+            yield from agree_on_error(file.communicator, 0)
         offset += compute_end_position(file.view, (yield from _read_size(context, file)))
     check_argument(offset >= 0, f"The position {offset} is negative.")
-    file.position = offset
+    if is_shared:
+        yield from update_collectively(context, file, "REPLACE", offset)
+    else:
+        file.position = offset
+
+
+@register_steps("File_get_position_shared")
+def get_shared_position(context: Context, file: File) -> Steps[int]:
+    return update_pointer(file)
 
 
 @register_handler("File_get_position")
@@ -253,7 +244,7 @@ def get_type_extent(context: Context, file: File, datatype: Datatype) -> int:
 
 @register_handler("File_get_amode")
 def get_mode(context: Context, file: File) -> int:
-    return file.mode
+    return sum(context.integers[f"MODE_{name}"] for name in file.modes)
 
 
 @register_handler("File_get_group")
@@ -271,11 +262,12 @@ def get_hints(context: Context, file: File) -> int:
     return create_info(context)
 
 
-@register_handler("File_set_atomicity")
-def set_atomicity(context: Context, file: File, is_atomic: int) -> Fatal | None:
-    return errors.refuse_call(context, b"MPI_File_set_atomicity with true") if is_atomic else None
+@register_steps("File_set_atomicity")
+def set_atomicity(context: Context, file: File, is_atomic: int) -> Steps[None]:
+    yield from agree_on_error(file.communicator, 0)
+    file.is_atomic = bool(is_atomic)
 
 
 @register_handler("File_get_atomicity")
 def get_atomicity(context: Context, file: File) -> bool:
-    return False
+    return file.is_atomic

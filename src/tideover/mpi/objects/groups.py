@@ -4,11 +4,8 @@ from collections.abc import Iterable, Sequence
 
 from tideover.mpi.interface.abi import (
     HANDLES,
-    IDENT,
     PROC_NULL,
-    SIMILAR,
     UNDEFINED,
-    UNEQUAL,
     ErrorClass,
 )
 from tideover.mpi.objects.context import Context, check_argument, register_handler
@@ -23,8 +20,9 @@ def create_group(context: Context, members: Iterable[int]) -> int:
     return handle
 
 
-def compare_members(first: Sequence[int], second: Sequence[int]) -> int:
-    return IDENT if first == second else SIMILAR if set(first) == set(second) else UNEQUAL
+def compare_members(context: Context, first: Sequence[int], second: Sequence[int]) -> int:
+    name = "IDENT" if first == second else "SIMILAR" if set(first) == set(second) else "UNEQUAL"
+    return context.integers[name]
 
 
 def check_ranks(ranks: Iterable[int], size: int) -> None:
@@ -58,7 +56,7 @@ def get_group_rank(context: Context, group: Group) -> int:
 
 @register_handler("Group_compare")
 def compare_groups(context: Context, first: Group, second: Group) -> int:
-    return compare_members(first.members, second.members)
+    return compare_members(context, first.members, second.members)
 
 
 @register_handler("Group_translate_ranks")

@@ -19,8 +19,11 @@ _FIRST_HANDLES = {
     "errhandler": 0x94000000,
     "op": 0x98000000,
     "info": 0x9C000000,
+    "win": 0xA0000000,
     "keyval": 0xA4000000,
 }
+# A hidden communicator of all ranks, for the leaders of a new intercommunicator.
+BRIDGE_HANDLE, BRIDGE_CONTEXT = 0x44000002, 8
 
 
 class Attribute(Struct, omit_defaults=True):
@@ -63,6 +66,7 @@ class Communicator(Struct, omit_defaults=True):
         ranks create, and a hash of the group and the tag for MPI_Comm_create_group.
     attributes: By keyval, oldest first.
     attached_buffer: Its address and size.
+    remote_members: The other group of an intercommunicator.
     """
 
     handle: int
@@ -76,6 +80,33 @@ class Communicator(Struct, omit_defaults=True):
     attributes: dict[int, Attribute] = {}
     hints: dict[bytes, bytes] = {}
     attached_buffer: tuple[int, int] | None = None
+    remote_members: tuple[int, ...] = ()
+
+    @property
+    def all_members(self) -> tuple[int, ...]:
+        """Both groups, in an order that is equal on all their ranks."""
+        return min(self.members, self.remote_members) + max(self.members, self.remote_members)
+
+
+class Window(Struct, omit_defaults=True):
+    """Attributes:
+    communicator: The handle of its own duplicate.
+    flavor: The name after "MPI_WIN_FLAVOR_".
+    sizes: The bytes of each rank's part. `units` are their displacement units.
+    attributes_address: Memory of the rank that the predefined attributes point to.
+    """
+
+    handle: int
+    communicator: int
+    flavor: str
+    base: int
+    sizes: tuple[int, ...]
+    units: tuple[int, ...]
+    attributes_address: int
+    hints: dict[bytes, bytes]
+    error_handler: int = HANDLES["ERRORS_ARE_FATAL"]
+    name: bytes = b""
+    attributes: dict[int, Attribute] = {}
 
 
 class Group(Struct):
@@ -119,7 +150,7 @@ class ErrorHandler(Struct):
 
 
 class Keyval(Struct):
-    """`kind` is "comm" or "type". `reference_count` includes its attributes."""
+    """`kind` is "comm", "type" or "win". `reference_count` includes its attributes."""
 
     handle: int
     kind: str
@@ -139,19 +170,26 @@ class FileView(Struct, frozen=True):
 
 class File(Struct):
     """Attributes:
+    modes: The names after "MPI_MODE_".
     descriptor: In the rank.
     communicator: The handle of its own duplicate.
     position: The rank's file pointer, in etypes.
+    window: The handle of the window with the shared pointer, which rank 0 has at `pointer_address`.
+    split_byte_count: What the split collective call that has not ended has transferred.
     """
 
     handle: int
     path: bytes
-    mode: int
+    modes: tuple[str, ...]
     descriptor: int
     communicator: int
     error_handler: int
     view: FileView
     position: int
+    window: int
+    pointer_address: int
+    is_atomic: bool = False
+    split_byte_count: int | None = None
 
 
 class UserError(Struct):
@@ -185,6 +223,7 @@ class Tables(Struct, omit_defaults=True):
     error_handlers: dict[int, ErrorHandler] = {}
     keyvals: dict[int, Keyval] = {}
     files: dict[int, File] = {}
+    windows: dict[int, Window] = {}
     file_error_handler: int = HANDLES["ERRORS_RETURN"]
     user_errors: dict[int, UserError] = {}
     error_messages: dict[int, str] = {}

@@ -13,7 +13,11 @@ from tideover.mpi.interface.abi import (
     UNWEIGHTED,
     ErrorClass,
 )
-from tideover.mpi.objects.communicators import create_communicator, gather_integers
+from tideover.mpi.objects.communicators import (
+    check_intracommunicator,
+    create_communicator,
+    gather_integers,
+)
 from tideover.mpi.objects.context import (
     Context,
     MpiError,
@@ -35,7 +39,9 @@ Integers = Sequence[int]
 def describe_communicator(communicator: Communicator) -> CommunicatorDescriptor:
     topology, rank = communicator.topology, communicator.rank
     if topology is None:
-        return CommunicatorDescriptor(communicator.context, communicator.members)
+        return CommunicatorDescriptor(
+            communicator.context, communicator.members, remote_members=communicator.remote_members
+        )
     if isinstance(topology, Grid):
         sources = destinations = tuple(
             _shift_rank(topology, rank, axis, distance)
@@ -72,7 +78,8 @@ def count_neighbors(context: Context, handle: int) -> tuple[int, int, int]:
     if handle not in context.tables.communicators:
         return 0, 0, 0
     descriptor = describe_communicator(context.tables.communicators[handle])
-    return len(descriptor.members), len(descriptor.sources or ()), len(descriptor.destinations)
+    size = len(descriptor.remote_members or descriptor.members)
+    return size, len(descriptor.sources or ()), len(descriptor.destinations)
 
 
 @register_handler("Dims_create")
@@ -311,6 +318,7 @@ def create_distributed_graph(
     may_reorder: int,
 ) -> int | Invoke:
     """The ranks gather the number of each rank's edges, and then all edges."""
+    check_intracommunicator(parent)
     check_argument(min(degrees, default=0) >= 0, "A degree is negative.")
     destinations = context.read_integers(destinations_address, sum(degrees))
     check_ranks((*sources, *destinations), len(parent.members))

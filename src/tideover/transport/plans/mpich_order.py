@@ -4,6 +4,8 @@ They depend only on the ranks. Each rank puts its own operand second if the oper
 commutative, so the ranks' results differ where it is not so bit for bit, as with two NaNs.
 """
 
+from collections.abc import Sequence
+
 from tideover.transport.plans.builder import PlanBuilder
 
 _SEGMENT_SIZE = 1 << 18
@@ -11,7 +13,7 @@ _SEGMENT_SIZE = 1 << 18
 _PAIRWISE_EXCHANGE_SIZE = 1 << 19
 
 
-class _Accumulator:
+class Accumulator:
     """The plan of one rank that combines values from others with its own.
 
     Attributes:
@@ -36,10 +38,19 @@ class _Accumulator:
             self.builder.combine_into(self._own, self.value, self.received)
         self.value = self._own
 
+    def reduce_to_first(self, index: int, ranks: Sequence[int]) -> None:
+        """A binomial tree over `ranks`, of which this rank has the position `index`."""
+        for bit in range((len(ranks) - 1).bit_length()):
+            if index & 1 << bit:
+                self.builder.send([ranks[index ^ 1 << bit]], [self.value])
+                break
+            if index | 1 << bit < len(ranks):
+                self.merge_from(ranks[index | 1 << bit], is_peer_left=False)
+
 
 def plan_allreduce(rank: int, rank_count: int, size: int, is_commutative: bool) -> PlanBuilder:
     """Recursive doubling. The first ranks pair up, so that a power of two remains."""
-    accumulator = _Accumulator(size, is_commutative)
+    accumulator = Accumulator(size, is_commutative)
     builder, count = accumulator.builder, 1 << rank_count.bit_length() - 1
     pair_count = rank_count - count
     is_paired = rank < 2 * pair_count
@@ -65,16 +76,9 @@ def plan_reduce(
     rank: int, rank_count: int, size: int, is_commutative: bool, root: int
 ) -> PlanBuilder:
     """A binomial tree."""
-    accumulator = _Accumulator(size, is_commutative)
+    accumulator = Accumulator(size, is_commutative)
     builder, top = accumulator.builder, root if is_commutative else 0
-    index = (rank - top) % rank_count
-    for bit in range((rank_count - 1).bit_length()):
-        peer = ((index ^ 1 << bit) + top) % rank_count
-        if index & 1 << bit:
-            builder.send([peer], [accumulator.value])
-            break
-        if index | 1 << bit < rank_count:
-            accumulator.merge_from(peer, is_peer_left=False)
+    accumulator.reduce_to_first((rank - top) % rank_count, [*range(top, rank_count), *range(top)])
     if rank == top == root:
         builder.move(accumulator.output, accumulator.value)
     elif rank == top:
@@ -88,7 +92,7 @@ def plan_scan(
     rank: int, rank_count: int, size: int, is_commutative: bool, is_inclusive: bool
 ) -> PlanBuilder:
     """Recursive doubling. An exclusive scan leaves the output of rank 0."""
-    accumulator = _Accumulator(size, is_commutative)
+    accumulator = Accumulator(size, is_commutative)
     builder, output, has_output = accumulator.builder, accumulator.output, is_inclusive
     if is_inclusive:
         builder.copy(output, 0)

@@ -1,6 +1,8 @@
-/* Makes the system calls of MPI-IO. The rank owns the descriptors, so its image saves them. */
+/* Makes the system calls of MPI-IO and of windows. The rank owns the descriptors and the memory,
+   so its image saves them. */
 #include <errno.h>
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 /* `ranges` has pairs of a file offset and a size. A read ends at the end of the file. */
@@ -28,19 +30,24 @@ static int64_t transfer_items(int is_write, int descriptor, char *buffer, int64_
     return result;
 }
 
-/* `file` is a path or a descriptor. `result` gets the negated errno after a failure. */
-static int run_file_operation(int64_t *result, int64_t operation, int64_t file, int64_t value, int64_t count, int64_t datatype, const int64_t *ranges, int64_t range_count) {
+/* `file` is a path, a descriptor, an address or a size. `result` gets the negated errno after a failure. */
+static int run_system_operation(int64_t *result, int64_t operation, int64_t file, int64_t value, int64_t count, int64_t datatype, const int64_t *ranges, int64_t range_count) {
     switch (operation) {
-    case FILE_OPEN: *result = TEMP_FAILURE_RETRY(open((char *)file, value, 0666)); break;
-    case FILE_CLOSE: *result = close(file); break;
-    case FILE_UNLINK: *result = unlink((char *)file); break;
-    case FILE_SYNC: *result = fsync(file); break;
-    case FILE_GET_SIZE: *result = lseek(file, 0, SEEK_END); break;
-    case FILE_SET_SIZE: *result = ftruncate(file, value); break;
-    default: *result = transfer_items(operation == FILE_WRITE, file, (char *)value, count, datatype, ranges, range_count);
+    case SYSTEM_OPEN: *result = TEMP_FAILURE_RETRY(open((char *)file, value, 0666)); break;
+    case SYSTEM_CLOSE: *result = close(file); break;
+    case SYSTEM_UNLINK: *result = unlink((char *)file); break;
+    case SYSTEM_SYNC: *result = fsync(file); break;
+    case SYSTEM_GET_SIZE: *result = lseek(file, 0, SEEK_END); break;
+    case SYSTEM_SET_SIZE: *result = ftruncate(file, value); break;
+    case SYSTEM_ALLOCATE: if ((errno = posix_memalign((void **)result, value, file))) *result = -1; break;
+    case SYSTEM_FREE: free((void *)file), *result = 0; break;
+    case SYSTEM_MAP: *result = (int64_t)mmap(NULL, value, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0); break;
+    case SYSTEM_UNMAP: *result = munmap((void *)file, value); break;
+    case SYSTEM_START_PROGRESS: *result = -!!(errno = tideover_start_progress()); break;
+    default: *result = transfer_items(operation == SYSTEM_WRITE, file, (char *)value, count, datatype, ranges, range_count);
     }
     if (*result < 0) *result = -errno;
     return 0;
 }
 
-#define get_file_adapter(is_fortran) run_file_operation
+#define get_system_adapter(is_fortran) run_system_operation

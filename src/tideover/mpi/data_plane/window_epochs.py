@@ -1,0 +1,189 @@
+"""The synchronization of windows. Each call sends its messages, and then awaits their replies.
+
+The window is the last argument, except in MPI_Win_test.
+"""
+
+from tideover.mpi.data_plane import constants
+from tideover.mpi.data_plane import window_state as states
+from tideover.mpi.data_plane.cache import check_pointer, set_error
+from tideover.mpi.data_plane.client import Call, Status
+from tideover.mpi.data_plane.collectives import prepare_barrier
+from tideover.mpi.data_plane.requests import (
+    begin_collective,
+    finish_request,
+    get_request,
+    is_complete,
+)
+from tideover.mpi.data_plane.state import Plane, Route
+from tideover.mpi.data_plane.window_accesses import check_target_rank, find_window
+from tideover.mpi.data_plane.window_state import Window, get_target
+from tideover.mpi.data_plane.window_targets import send_notification
+from tideover.native.functions import fence_memory, native
+from tideover.native.structures import Int32Array
+
+
+@native
+def _find_call_window(plane: Plane, call: Call, route: Route) -> Window:
+    index = 0 if route.variant == constants.END_EXPOSURE else call.argument_count - 1
+    return find_window(plane, call.arguments[index])
+
+
+@native
+def _get_rank(call: Call, route: Route) -> int:
+    """Return the target of MPI_Win_lock, MPI_Win_unlock or a flush of one rank."""
+    return call.arguments[1 if route.variant == constants.LOCK else 0]
+
+
+@native
+def _flush_target(plane: Plane, window: Window, rank: int, kind: int) -> None:
+    target = get_target(window, rank)
+    target.flush_count += 1
+    target.has_accesses = target.has_reads = 0
+    send_notification(plane, window, kind, rank)
+
+
+@native
+def _lock_target(plane: Plane, call: Call, route: Route, window: Window, rank: int) -> None:
+    """([lock type, rank], assertion, window)"""
+    target, kind = get_target(window, rank), states.LOCK_ALL_MESSAGE
+    if route.is_for_one_rank:
+        is_exclusive = call.arguments[0] == constants.LOCK_EXCLUSIVE
+        kind = states.EXCLUSIVE_LOCK_MESSAGE if is_exclusive else states.SHARED_LOCK_MESSAGE
+    if call.arguments[call.argument_count - 2] & constants.MODE_NOCHECK:
+        target.access = states.LOCKED_WITHOUT_CHECK
+    else:
+        target.access = states.AWAITS_LOCK
+        send_notification(plane, window, kind, rank)
+
+
+@native
+def _synchronize_target(plane: Plane, call: Call, route: Route, window: Window, rank: int) -> None:
+    variant, target = route.variant, get_target(window, rank)
+    is_local = variant == constants.FLUSH_LOCALLY or variant == constants.END_ACCESS
+    if variant == constants.LOCK:
+        _lock_target(plane, call, route, window, rank)
+    elif variant == constants.UNLOCK and target.access == states.LOCKED:
+        _flush_target(plane, window, rank, states.UNLOCK_MESSAGE)
+    elif target.has_reads if is_local else target.has_accesses:
+        _flush_target(plane, window, rank, states.FLUSH_MESSAGE)
+    if variant == constants.END_ACCESS and target.access == states.STARTED:
+        target.access, target.has_accesses = states.NO_ACCESS, 0
+        send_notification(plane, window, states.COMPLETION_MESSAGE, rank)
+    elif variant == constants.UNLOCK:
+        target.access = states.NO_ACCESS
+
+
+@native
+def _begin_group_epoch(plane: Plane, call: Call, route: Route, window: Window) -> None:
+    """(count, ranks, window). The handlers of MPI_Win_post and MPI_Win_start give the ranks."""
+    count, ranks, state = call.arguments[0], Int32Array(call.arguments[1]), window.state
+    is_exposure = route.variant == constants.BEGIN_EXPOSURE
+    if state.is_exposed if is_exposure else state.is_started:
+        set_error(plane, constants.SYNCHRONIZATION_ERROR, 0)
+        return
+    if is_exposure:
+        state.is_exposed, state.origin_count = 1, count
+    else:
+        state.is_started = 1
+    for index in range(count):
+        target = get_target(window, ranks[index])
+        if is_exposure:
+            send_notification(plane, window, states.POST_MESSAGE, ranks[index])
+        elif target.post_count:
+            target.access, target.post_count = states.STARTED, target.post_count - 1
+        else:
+            target.access = states.AWAITS_POST
+
+
+@native
+def _is_valid_access(route: Route, access: int) -> bool:
+    """Return whether the call is valid for a target in the state `access`."""
+    if route.variant == constants.LOCK:
+        return access == states.NO_ACCESS
+    return access >= states.LOCKED or not (
+        route.is_for_one_rank or route.variant == constants.UNLOCK
+    )
+
+
+@native
+def start_synchronization(plane: Plane, call: Call, route: Route) -> bool:
+    """Return whether the call continues with `try_synchronization`."""
+    window, variant = _find_call_window(plane, call, route), route.variant
+    if route.is_immediate and variant == constants.END_EXPOSURE:
+        check_pointer(plane, call, 1)
+    if route.is_for_one_rank and variant == constants.LOCK and not call.arguments[0]:
+        set_error(plane, constants.LOCK_TYPE_ERROR, 0)  # The client has replaced it by 0.
+    rank = _get_rank(call, route) if route.is_for_one_rank else 0
+    if not check_target_rank(plane, window, rank):
+        return False
+    fence_memory()
+    state, stop = (
+        window.state,
+        rank + 1 if route.is_for_one_rank else window.communicator.transport.size,
+    )
+    is_valid = variant != constants.END_ACCESS or state.is_started != 0
+    if variant >= constants.END_EXPOSURE:
+        is_valid, stop = variant == constants.SYNCHRONIZE_MEMORY or state.is_exposed != 0, 0
+    elif variant >= constants.BEGIN_ACCESS:
+        _begin_group_epoch(plane, call, route, window)
+        stop = 0
+    for index in range(rank, stop):
+        is_valid &= _is_valid_access(route, get_target(window, index).access)
+    if not is_valid:
+        set_error(plane, constants.SYNCHRONIZATION_ERROR, 0)
+        return False
+    if variant == constants.FENCE:
+        state.is_fenced = not call.arguments[0] & constants.MODE_NOSUCCEED
+    elif variant == constants.END_ACCESS:
+        state.is_started = 0
+    for index in range(rank, stop):
+        _synchronize_target(plane, call, route, window, index)
+    call.completed_count = rank
+    return not plane.error
+
+
+@native
+def _has_replied(window: Window, variant: int, rank: int) -> bool:
+    target = get_target(window, rank)
+    if variant == constants.LOCK:
+        return target.access != states.AWAITS_LOCK
+    if variant == constants.BEGIN_ACCESS:
+        return target.access != states.AWAITS_POST
+    return target.flush_count == 0
+
+
+@native
+def _try_barrier(plane: Plane, call: Call, window: Window) -> bool:
+    if not call.request:
+        request = prepare_barrier(plane, window.communicator)
+        call.request = request.handle
+        begin_collective(plane, request)
+    request = get_request(plane, call.request)
+    if not is_complete(request):
+        return False
+    finish_request(plane, request, Status(0))
+    return True
+
+
+@native
+def try_synchronization(plane: Plane, call: Call, route: Route) -> bool:
+    """Return whether the call has ended. `Call.completed_count` is the next rank to await."""
+    window, variant = _find_call_window(plane, call, route), route.variant
+    if not window or variant == constants.SYNCHRONIZE_MEMORY or variant == constants.BEGIN_EXPOSURE:
+        return True
+    state = window.state
+    if variant == constants.END_EXPOSURE:
+        has_ended = state.completion_count >= state.origin_count
+        if has_ended:
+            state.is_exposed = state.completion_count = 0
+        if route.is_immediate:
+            Int32Array(call.arguments[1])[0] = has_ended
+        return has_ended or route.is_immediate
+    stop = (
+        _get_rank(call, route) + 1 if route.is_for_one_rank else window.communicator.transport.size
+    )
+    while call.completed_count < stop:
+        if not _has_replied(window, variant, call.completed_count):
+            return False
+        call.completed_count += 1
+    return variant != constants.FENCE or _try_barrier(plane, call, window)

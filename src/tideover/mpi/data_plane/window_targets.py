@@ -1,0 +1,181 @@
+"""Executes the messages of one-sided calls, in the order in which each origin has sent them.
+
+They wait among the unexpected messages, and so are saved like those. One stays there while its
+window does not exist yet, or while the lock that it requests is held.
+"""
+
+from tideover.mpi.data_plane import window_state as states
+from tideover.mpi.data_plane.buffers import COPIES, copy_items, stage_buffer
+from tideover.mpi.data_plane.cache import find_value
+from tideover.mpi.data_plane.constants import WINDOW_CONTEXT_KEY
+from tideover.mpi.data_plane.kernels import combine_elements
+from tideover.mpi.data_plane.requests import (
+    abandon_request,
+    create_request,
+    discard_message,
+    get_world_rank,
+)
+from tideover.mpi.data_plane.state import Datatype, Plane, Request
+from tideover.mpi.data_plane.transfers import begin_send, fill_header
+from tideover.mpi.data_plane.window_state import (
+    MESSAGE_SIZE,
+    WINDOW_CONTEXT,
+    Message,
+    Window,
+    get_target,
+)
+from tideover.native.functions import allocate_on_stack, clear_bytes, copy_bytes, native
+from tideover.native.heap import allocate, free
+from tideover.native.structures import Int64Array, get_size
+from tideover.transport.engine.messaging import flush_sends, start_send
+from tideover.transport.engine.reductions import UInt8Array
+from tideover.transport.engine.state import HEADER_SIZE, Operation
+
+_DATATYPE_SIZE = get_size(Datatype)
+
+
+@native
+def create_message(window: Window, request: Request, kind: int, size: int) -> Message:
+    """Return memory of `request` with `size` bytes after the message's fields."""
+    message = Message(stage_buffer(request, 0, MESSAGE_SIZE + size, window.byte_type, COPIES))
+    clear_bytes(message, MESSAGE_SIZE)
+    transport = window.communicator.transport
+    message.kind, message.context, message.origin = kind, transport.context, transport.rank
+    return message
+
+
+@native
+def send_message(plane: Plane, request: Request, message: Message, rank: int) -> None:
+    """Send what `create_message` has returned, and abandon `request`."""
+    destination, size = get_world_rank(request.communicator, rank), request.stagings.count
+    header = fill_header(allocate_on_stack(HEADER_SIZE), WINDOW_CONTEXT, 0, size)
+    request.send = start_send(plane.engine, destination, header, message, 0)
+    flush_sends(plane.engine, destination)
+    abandon_request(plane, request)
+
+
+@native
+def send_notification(plane: Plane, window: Window, kind: int, rank: int) -> None:
+    request = create_request(plane, window.communicator)
+    send_message(plane, request, create_message(window, request, kind, 0), rank)
+
+
+@native
+def _decode_datatype(message: Message, datatype: Datatype) -> int:
+    """Return the address of the message's data."""
+    datatype.size, datatype.extent = message.item_size, message.extent
+    datatype.lower_bound, datatype.is_one_run = message.lower_bound, message.is_one_run != 0
+    runs, run_count = datatype.runs, message.run_count
+    runs.offset_count, runs.axis_count = run_count, message.axis_count
+    runs.offsets = Int64Array(message + MESSAGE_SIZE)
+    runs.sizes = Int64Array(runs.offsets + 8 * run_count)
+    runs.axes, runs.run_size = Int64Array(runs.sizes + 8 * run_count), runs.sizes[0]
+    return runs.axes + 16 * runs.axis_count
+
+
+@native
+def _access_memory(plane: Plane, window: Window, message: Message) -> None:
+    datatype = Datatype(allocate_on_stack(_DATATYPE_SIZE))
+    data, size = _decode_datatype(message, datatype), message.size
+    address, operation = window.state.base + message.offset, message.operation
+    if message.reply_tag != states.NO_REPLY:
+        reply = create_request(plane, window.communicator)
+        packed = stage_buffer(reply, 0, size, window.byte_type, COPIES)
+        copy_items(datatype, address, packed, size, True)
+        begin_send(plane, reply, packed, size, message.origin, message.reply_tag)
+        abandon_request(plane, reply)
+    if message.kind == states.COMPARISON_MESSAGE:  # The value to compare follows the new one.
+        for index in range(size):
+            if UInt8Array(address)[index] != UInt8Array(data + size)[index]:
+                return
+        copy_bytes(address, data, size)
+    elif operation == states.REPLACE:
+        copy_items(datatype, address, data, size, False)
+    elif operation != states.NO_OPERATION:
+        packed = allocate(size)
+        copy_items(datatype, address, packed, size, True)
+        combine_elements(message.element, operation, packed, data, packed, size)
+        copy_items(datatype, address, packed, size, False)
+        free(packed)
+
+
+@native
+def _execute_message(plane: Plane, window: Window, message: Message) -> None:
+    kind, state, target = message.kind, window.state, get_target(window, message.origin)
+    if kind <= states.COMPARISON_MESSAGE:
+        _access_memory(plane, window, message)
+    elif kind <= states.UNLOCK_MESSAGE:
+        if kind == states.UNLOCK_MESSAGE:
+            state.holder_count = max(state.holder_count - 1, 0)
+        send_notification(plane, window, states.FLUSHED_MESSAGE, message.origin)
+    elif kind == states.FLUSHED_MESSAGE:
+        target.flush_count -= 1
+    elif kind == states.GRANT_MESSAGE:
+        target.access = states.LOCKED
+    elif kind == states.POST_MESSAGE and target.access == states.AWAITS_POST:
+        target.access = states.STARTED
+    elif kind == states.POST_MESSAGE:
+        target.post_count += 1
+    elif kind == states.COMPLETION_MESSAGE:
+        state.completion_count += 1
+    else:
+        state.holder_count += 1
+        if kind == states.EXCLUSIVE_LOCK_MESSAGE:
+            state.holder_count, state.has_waiting_writer = -1, 0
+        send_notification(plane, window, states.GRANT_MESSAGE, message.origin)
+
+
+@native
+def _is_lock_available(window: Window, kind: int) -> bool:
+    """MPI_Win_lock_all never waits for a waiting writer, since it may hold other ranks' locks."""
+    state = window.state
+    if kind == states.EXCLUSIVE_LOCK_MESSAGE and state.holder_count:
+        state.has_waiting_writer = 1
+    elif state.holder_count > 0:
+        return kind == states.LOCK_ALL_MESSAGE or not state.has_waiting_writer
+    return state.holder_count == 0
+
+
+@native
+def _find_window(plane: Plane, operation: Operation) -> Window:
+    """Return 0 unless `operation` is the complete message of a window that exists."""
+    if operation.header.context != WINDOW_CONTEXT or not operation.is_complete:
+        return Window(0)
+    return Window(
+        find_value(plane, WINDOW_CONTEXT_KEY, Message(operation.address).context, 0, 0, 0)
+    )
+
+
+@native
+def _scan_messages(plane: Plane, selects_lock: bool) -> Operation:
+    """Execute all messages but the lock requests, or return the oldest that can be granted."""
+    peer, oldest = plane.engine.first_peer, Operation(0)
+    while peer:
+        operation = peer.unexpected.first
+        while operation:
+            window, message = _find_window(plane, operation), Message(operation.address)
+            next_operation = operation.next
+            if window and message.kind < states.SHARED_LOCK_MESSAGE:
+                _execute_message(plane, window, message)
+                discard_message(plane.engine, operation)
+            elif window and selects_lock and _is_lock_available(window, message.kind):
+                oldest = oldest if oldest and oldest.order < operation.order else operation
+            operation = next_operation
+        peer = peer.next
+    return oldest
+
+
+@native
+def serve_windows(plane: Plane) -> bool:
+    """Return whether any message was executed."""
+    count = plane.engine.unexpected_count
+    if not plane.window_count or not count:
+        return False
+    _scan_messages(plane, False)
+    while plane.engine.unexpected_count:
+        operation = _scan_messages(plane, True)
+        if not operation:
+            break
+        _execute_message(plane, _find_window(plane, operation), Message(operation.address))
+        discard_message(plane.engine, operation)
+    return plane.engine.unexpected_count != count

@@ -1,0 +1,102 @@
+"""The reads and writes of MPI-IO. Each rank transfers exactly its own bytes, within the call.
+
+So a nonblocking routine returns a complete request, and a split one ends in its first call.
+"""
+
+import re
+from typing import Any
+
+from tideover.mpi.calls import Callback
+from tideover.mpi.data_plane.constants import STATUS_IGNORE
+from tideover.mpi.interface.abi import ErrorClass, SystemOperation
+from tideover.mpi.interface.routines import FILE_TRANSFERS
+from tideover.mpi.objects import file_pointers
+from tideover.mpi.objects.context import Context, check_argument, pack_integers, register_handler
+from tideover.mpi.objects.file_views import list_ranges
+from tideover.mpi.objects.files import check_access, check_random_access
+from tideover.mpi.objects.steps import (
+    DATA,
+    Steps,
+    agree_on_error,
+    check_result,
+    create_file_error,
+    create_system_call,
+    register_steps,
+)
+from tideover.mpi.objects.tables import Datatype, File
+from tideover.mpi.objects.type_maps import describe_map
+
+_NAME = re.compile(r"File_(i?)(read|write)(_at|_shared|_ordered|)(_all|)(_begin|)(?:_c)?")
+
+
+def _create_transfer(
+    context: Context, file: File, position: int, address: int, count: int, datatype: Datatype
+) -> Callback:
+    layout, items = describe_map(datatype.type_map), (address, count, datatype.handle)
+    byte_count = count * datatype.type_map.size
+    is_one_run = len(layout.runs) == 1 and not layout.axes
+    if is_one_run and byte_count in (layout.runs[0][1], count * layout.extent):
+        items = address + layout.runs[0][0], 0, 0  # It needs no packing.
+    ranges = list_ranges(file.view, position, byte_count)
+    operation = SystemOperation.WRITE if "write" in context.call.name else SystemOperation.READ
+    arguments = file.descriptor, *items, DATA, len(ranges) // 2
+    return create_system_call(context, operation, *arguments, data=pack_integers(ranges, "q"))
+
+
+def _write_status(context: Context, address: int, byte_count: int) -> None:
+    if address != STATUS_IGNORE:
+        context.write_integers(address, [byte_count % 2**32, byte_count >> 32 << 1], "I")
+
+
+@register_steps(*FILE_TRANSFERS)
+def transfer_data(context: Context, file: File, *inputs: Any) -> Steps[int | None]:
+    """`inputs` are the offset, if the routine has one, the address, the count and the datatype."""
+    match = _NAME.fullmatch(context.call.name)
+    assert match is not None
+    is_nonblocking, direction, pointer, is_collective, is_split = match.groups()
+    position = inputs[0] if pointer == "_at" else file.position
+    address, count, datatype = inputs[-3:]
+    byte_count, etype_size = count * datatype.type_map.size, file.view.etype.size
+    check_access(file, is_write=direction == "write")
+    check_argument(position >= 0, f"The offset {position} is negative.")
+    check_argument(count >= 0, f"The count {count} is negative.", ErrorClass.COUNT)
+    check_argument(datatype.is_committed, "The datatype is not committed.", ErrorClass.TYPE)
+    if is_split and file.split_byte_count is not None:
+        raise create_file_error("IO", file.path, "Another split collective call has not ended.")
+    if pointer == "_shared":
+        position = yield from file_pointers.update_pointer(file, "SUM", byte_count // etype_size)
+    elif pointer == "_ordered":
+        position = yield from file_pointers.reserve_in_order(
+            context, file, byte_count // etype_size
+        )
+    else:
+        check_random_access(file)
+    result = 0
+    if byte_count and file.view.filetype.size:
+        yield from file_pointers.lock_file(file)
+        (result,) = yield (
+            lambda: _create_transfer(context, file, position, address, count, datatype),
+            1,
+        )
+        yield from file_pointers.unlock_file(file)
+    if (is_collective or pointer == "_ordered") and not is_nonblocking:
+        # Programs expect it to be ordered like ROMIO's exchange.
+        result = (yield from agree_on_error(file.communicator, result)) or result
+    check_result(result, file.path)
+    if not pointer:
+        file.position += result // etype_size
+    if is_nonblocking:
+        return context.call.create_request(result)
+    if is_split:
+        file.split_byte_count = result
+    else:
+        _write_status(context, context.call.arguments[-2], result)
+    return None
+
+
+@register_handler(*(name.replace("_begin", "_end") for name in FILE_TRANSFERS if "_begin" in name))
+def end_split_transfer(context: Context, file: File, address: int) -> None:
+    if file.split_byte_count is None:
+        raise create_file_error("IO", file.path, "No split collective call has begun.")
+    _write_status(context, context.call.arguments[-1], file.split_byte_count)
+    file.split_byte_count = None
