@@ -215,3 +215,35 @@ def test_punched_or_zeroed_range_reads_as_zeros(job, path, mode, size):
     assert job[0].run(source, path=path, mode=mode) == 0
     assert job[1].run("mapping[:8]") == b"host" + bytes(4)
     assert job[2].run("Path(path).read_bytes()", path=path) == b"host".ljust(size, b"\0")
+
+
+def test_read_sees_an_append_while_other_processes_poll_the_file(job):
+    """The kernel discards a reply with attributes if it has applied an older one meanwhile."""
+    job[0].run("descriptor = os.open('f', os.O_WRONLY | os.O_CREAT)")
+    job[1].run("descriptor = os.open('f', os.O_RDONLY)")
+    pollers = [job.groups[1].add_rank() for _ in range(4)]
+    for poller in pollers:
+        poller.start("f = os.open('f', os.O_RDONLY)\nwhile os.fstat(f).st_size < 200: pass")
+    for value in range(200):
+        job[0].run("os.write(descriptor, data)", data=bytes([value]))
+        assert job[1].run("os.read(descriptor, 2)") == bytes([value])
+    for poller in pollers:
+        poller.get_result()
+
+
+@pytest.mark.parametrize("source", ["os.pwrite(f, b'\\0', 12287)", "os.ftruncate(f, 12288)"])
+def test_mapping_beyond_the_end_sees_another_groups_extension(job, path, source):
+    job[1].run(
+        """
+        libc = ctypes.CDLL(None)
+        libc.mmap.restype = ctypes.c_void_p
+        descriptor = os.open(path, os.O_RDONLY)
+        address = libc.mmap(None, 12288, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, None)
+        ctypes.string_at(address, 4)
+        reader, writer = os.pipe()
+        """,
+        path=path,
+    )
+    job[0].run(f"f = os.open(path, os.O_WRONLY); {source}", path=path)
+    # The call fails with EFAULT where a direct access would get SIGBUS.
+    assert job[1].run("libc.write(writer, ctypes.c_void_p(address + 9000), 4)") == 4

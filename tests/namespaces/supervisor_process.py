@@ -12,6 +12,7 @@ from tests.filesystem.channel import receive_object, send_object
 from tests.filesystem.memory_storage import run_memory_server
 from tideover import image
 from tideover.errors import TideoverError
+from tideover.filesystem import kernel_protocol
 from tideover.sandbox.sandbox import enter_sandbox
 from tideover.support.address_space import get_first_runtime_descriptor
 from tideover.support.channel import create_socket_pair
@@ -108,6 +109,8 @@ def serve_requests(connection):
     (commands, server_commands), (events, server_events) = (create_socket_pair() for _ in range(2))
 
     def run_file_server(descriptor):
+        if "OLD_KERNEL" in os.environ:
+            kernel_protocol.REQUESTED_FLAGS &= ~int(kernel_protocol.InitFlag.DIRECT_IO_ALLOW_MMAP)
         data = pickle.dumps(snapshot)
         run_memory_server(server_settings, descriptor, server_commands, server_events, data)
 

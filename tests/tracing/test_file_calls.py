@@ -72,3 +72,15 @@ def test_file_that_is_opened_for_update_is_readable_until_its_first_write(driver
     assert driver.evaluate("file.read().decode()") == "ues"
     driver.write_line("file.write(b'new')")
     assert f"writes '{driver.directory}/prefix/table'" in driver.call("wait_for_server_failure")
+
+
+def test_mapping_that_an_old_kernel_cannot_make_is_refused(kernel_support, tmp_path):
+    with contextlib.closing(SandboxDriver(tmp_path)) as driver:
+        driver.launch_directory.mkdir()
+        (driver.launch_directory / "input").write_text("values")
+        driver.enter(has_file_server=True, wrapper=("env", "OLD_KERNEL=1"))
+        source = "import mmap\ntry: mmap.mmap(os.open('input', os.O_RDWR), 0)\nexcept OSError: pass"
+        driver.start_program("expressions", source)
+        wait_until(lambda: driver.call("get_events") or driver.has_line())
+        (event,) = driver.call("get_events")
+        assert f"mapping of '{driver.launch_directory}/input'" in event.description

@@ -1,12 +1,13 @@
 """After a restore, file identities stay the same and no clock goes back."""
 
 import shutil
+import subprocess
 from pathlib import Path
 
 import msgspec
 import pytest
 
-from tests.namespaces.harness import wait_until
+from tests.namespaces.harness import PROGRAM_DIRECTORY, REPOSITORY, stop_process, wait_until
 from tideover.errors import CorruptDataError, RetryError
 from tideover.support.libc import read_file_identity
 from tideover.tracing.file_identities import FileIdentities
@@ -191,3 +192,29 @@ def test_absolute_deadline_on_a_cpu_clock_is_refused(driver, call):
     driver.write_line(call)
     wait_until(lambda: driver.call("get_events") or driver.has_line())
     assert "an absolute time on a CPU clock" in driver.call("get_events")[0].description
+
+
+def test_client_library_reads_the_same_cpu_times_without_the_tracer(driver):
+    directory = driver.launch_directory
+    library_source = REPOSITORY / "src/tideover/mpi/client/cpu_clocks.c"
+    for arguments in (
+        [library_source, "-shared", "-fPIC", "-o", directory / "client.so"],
+        [PROGRAM_DIRECTORY / "cpu_times.c", directory / "client.so", "-o", directory / "program"],
+    ):
+        subprocess.run(["gcc", "-O2", *arguments], check=True)
+    driver.start("./program")
+    rows = []
+    for _ in range(3):
+        driver.write_line("f")
+        child_rows = [driver.read_value() for _ in range(3)]
+        assert all(list(column) == sorted(column) for column in zip(*child_rows, strict=True))
+        driver.write_line("a")
+        rows += [driver.read_value() for _ in range(3)]
+        driver.restore()
+    driver.write_line("l")
+    rows.append(driver.read_value())
+    stop_process(supervisor := driver.get_supervisor())
+    driver.write_line("l")
+    rows.append(driver.read_value())
+    supervisor.resume()
+    assert all(list(column) == sorted(column) for column in zip(*rows, strict=True))

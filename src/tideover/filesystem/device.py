@@ -94,9 +94,9 @@ class FuseDevice:
         )
         await self.wait_for_mapped_writes()  # An older kernel only queues the dirty pages.
 
-    async def extend_file(self, inode: int, size: int) -> None:
-        """Raise the kernel's size of a file to at least `size`."""
-        body = fuse.STORE_OUT.pack(inode, size)
+    async def extend_file(self, inode: int, size: int, last_byte: bytes) -> None:
+        """Raise the kernel's size of a file to at least `size`. That needs the byte before it."""
+        body = fuse.STORE_OUT.pack(inode, size - 1, 1) + last_byte
         await self._page_threads.send_notification(fuse.pack_notification(fuse.NOTIFY_STORE, body))
 
     def invalidate_name(self, name: Name) -> None:

@@ -86,7 +86,15 @@ class FileData:
             home, self.allocate_range, inode, offset, size, self._group, path
         )
         await self._write_extents(inode, extents, data)
-        await self._call(home, self.commit_range, inode, offset, size, self._group, is_mapped)
+        await self._call(
+            home,
+            self.commit_range,
+            inode,
+            offset,
+            size,
+            self._group,
+            b"" if is_mapped else data[-1:],
+        )
 
     async def append(self, inode: int, data: bytes) -> int:
         """Return the new size."""
@@ -174,13 +182,14 @@ class FileData:
 
     @remote
     async def commit_range(
-        self, inode: int, offset: int, size: int, writer: int, is_mapped: bool
+        self, inode: int, offset: int, size: int, writer: int, last_byte: bytes
     ) -> None:
+        """`last_byte` ends the written range. It is empty if a mapping has written it."""
         record = self._inodes.change_record(inode, is_modified=True)
-        if not is_mapped:
+        if last_byte:
             record.size = max(record.size, offset + size)
             self._caches.mark_written(inode, writer)
-            await self._caches.invalidate_range(inode, writer, offset, size)
+            await self._caches.invalidate_range(inode, writer, offset, size, last_byte)
 
     @remote
     async def append_data(self, inode: int, data: bytes, writer: int) -> int:
@@ -188,7 +197,7 @@ class FileData:
             offset = self._inodes.get_record(inode).size
             extents = await self.allocate_range(inode, offset, len(data), writer, None)
             await self._write_extents(inode, extents, data)
-            await self.commit_range(inode, offset, len(data), writer, False)
+            await self.commit_range(inode, offset, len(data), writer, data[-1:])
         return offset + len(data)
 
     @remote
@@ -237,8 +246,9 @@ class FileData:
                 await gather_results(
                     [self._call(group, self.truncate_content, inode, size) for group in groups]
                 )
-            if size != old_size:
-                await self._caches.invalidate_range(inode, writer, min(size, old_size), 0)
+                await self._caches.invalidate_range(inode, writer, size, 0, b"")
+            elif size > old_size:
+                await self._caches.invalidate_range(inode, writer, old_size, size - old_size, b"\0")
 
     def _list_content_groups(self, inode: int) -> set[int]:
         return {self._group, *self._stripes.get(inode, {}).values()}

@@ -119,14 +119,14 @@ class PageCaches:
 
     @remote
     async def invalidate_pages(
-        self, inode: int, token: int, offset: int, size: int, file_size: int
+        self, inode: int, token: int, offset: int, size: int, last_byte: bytes
     ) -> bool:
         """Write back and drop the pages, if the session is open. Return whether it is."""
         is_open = await self.is_session_open(inode, token)
         if is_open and (session := self._context.kernel[inode].session):
             session.is_invalidated = True
-            # The kernel discards attributes that it requested before an invalidation.
-            await self._context.device.extend_file(inode, file_size)
+            if last_byte:  # The kernel may discard the size in a reply, and a fault asks for none.
+                await self._context.device.extend_file(inode, offset + size, last_byte)
             await self._context.device.invalidate_pages(inode, offset, size)
         return is_open
 
@@ -202,6 +202,7 @@ class PageCaches:
             inode,
             offset,
             size,
+            b"",
             [
                 (group, registration)
                 for group, registration in self._registrations.get(inode, {}).items()
@@ -209,12 +210,18 @@ class PageCaches:
             ],
         )
 
-    async def invalidate_range(self, inode: int, writer: int, offset: int, size: int) -> None:
-        """Drop a changed range from the caches. A `size` of 0 reaches to the end of the file."""
+    async def invalidate_range(
+        self, inode: int, writer: int, offset: int, size: int, last_byte: bytes
+    ) -> None:
+        """Drop a changed range from the caches, and make their sizes include it.
+
+        After a truncation `size` is 0, which reaches to the end of the file, and `last_byte` empty.
+        """
         await self._invalidate_sessions(
             inode,
             offset,
             size,
+            last_byte,
             [
                 (group, registration)
                 for group, registration in self._registrations.get(inode, {}).items()
@@ -227,12 +234,16 @@ class PageCaches:
         self._registrations.pop(inode, None)
 
     async def _invalidate_sessions(
-        self, inode: int, offset: int, size: int, sessions: list[tuple[int, _Registration]]
+        self,
+        inode: int,
+        offset: int,
+        size: int,
+        last_byte: bytes,
+        sessions: list[tuple[int, _Registration]],
     ) -> None:
         async def invalidate_session(group: int, session: _Registration) -> None:
-            token, file_size = session.token, self._inodes.records[inode].size
             if not await self._call(
-                group, self.invalidate_pages, inode, token, offset, size, file_size
+                group, self.invalidate_pages, inode, session.token, offset, size, last_byte
             ):
                 self._remove_session(inode, group, session)
 

@@ -2,6 +2,7 @@
 
 import errno
 import mmap
+import os
 import re
 import signal
 import socket
@@ -122,8 +123,11 @@ _SEMAPHORE_OPERATION = struct.Struct("4xH")  # sem_flg of struct sembuf
 _SEM_UNDO, _MAX_OPERATION_COUNT = 0x1000, 1 << 16
 
 
-def create_filter(is_restored: bool) -> bytes:
-    """Return the seccomp filter of a process. One that `is_restored` needs more corrections."""
+def create_filter(is_restored: bool, clock_cookie: int) -> bytes:
+    """Return the seccomp filter of a process. One that `is_restored` needs more corrections.
+
+    A call for a CPU time needs none if its last argument is `clock_cookie`.
+    """
     rules: dict[int, Rule] = {
         **dict.fromkeys(_ALLOWED_CALLS, Rule(ALLOW)),
         **dict.fromkeys(_PRIVILEGED_CALLS, Rule(FAIL + errno.EPERM)),
@@ -137,11 +141,13 @@ def create_filter(is_restored: bool) -> bytes:
         END_CALL: Rule(_OBSERVE),
     }
     if is_restored:
-        names = "getpeername getrusage getsockname open openat times"
+        names = "getpeername getsockname open openat"
         rules |= dict.fromkeys(
             (*STATUS_CALLS, *LISTING_CALLS, *_parse_calls(names)), Rule(_OBSERVE)
         )
-        rules[Call.CLOCK_GETTIME] = rules[Call.CLOCK_NANOSLEEP]
+        has_offsets = _match_values(5, (clock_cookie,), ALLOW)
+        rules[Call.GETRUSAGE] = rules[Call.TIMES] = Rule(_OBSERVE, has_offsets)
+        rules[Call.CLOCK_GETTIME] = Rule(ALLOW, has_offsets + rules[Call.CLOCK_NANOSLEEP].cases)
         rules[Call.GETSOCKOPT] = Rule(ALLOW, _match_values(2, (socket.SO_PEERCRED,), _OBSERVE))
         rules[Call.WAIT4] = Rule(_OBSERVE, _match_values(3, (0,), ALLOW))
     return compile_filter(rules, Rule(FAIL + errno.ENOSYS), _REFUSE_FOREIGN)
@@ -198,6 +204,7 @@ def _create_argument_rules() -> dict[int, Rule]:
         Call.SOCKET: Rule(FAIL + errno.EAFNOSUPPORT, _match_values(0, _SOCKET_FAMILIES, ALLOW)),
         Call.OPEN: Rule(ALLOW, (Case(1, Comparison.HAS_ANY_BIT, WRITE_FLAGS, _OBSERVE),)),
         Call.OPENAT: Rule(ALLOW, (Case(2, Comparison.HAS_ANY_BIT, WRITE_FLAGS, _OBSERVE),)),
+        Call.LSEEK: Rule(ALLOW, _match_values(2, (os.SEEK_END,), _OBSERVE)),
         Call.MMAP: Rule(_OBSERVE, (Case(3, Comparison.HAS_ANY_BIT, _UNOBSERVED_MAP_FLAGS, ALLOW),)),
         Call.CLOCK_NANOSLEEP: Rule(ALLOW, (*_match_values(0, _CPU_CLOCKS, _OBSERVE), other_clocks)),
         Call.TIMER_SETTIME: Rule(

@@ -46,7 +46,8 @@ class Sandbox:
     def __init__(self) -> None:
         self.tracer = Tracer(allowlist.describe_refusal)
         self.saved_directories = SAVED_DIRECTORIES
-        self._filters = {item: allowlist.create_filter(item) for item in (False, True)}
+        cookie = self.tracer.clock_cookie
+        self._filters = {item: allowlist.create_filter(item, cookie) for item in (False, True)}
 
     def start_process(
         self,

@@ -19,6 +19,7 @@ __all__ = [
     "copy_descriptor",
     "get_address",
     "open_signal_descriptor",
+    "read_cached_size",
     "read_file_identity",
     "read_memory",
     "transfer_memory",
@@ -29,6 +30,7 @@ PAGE_SIZE = 4096
 _MAX_RANGE_COUNT = 1024  # IOV_MAX
 _MAX_TRANSFER_BYTES = 1 << 30  # Below MAX_RW_COUNT, at which the kernel shortens a transfer.
 _AT_FDCWD, _AT_STATX_DONT_SYNC, _STATX_TYPE, _STATX_INO = -100, 0x4000, 0x1, 0x100
+_STATX_SIZE = 0x200
 _STATX_FIELDS = struct.Struct("28xH2xQ96xII112x")  # stx_mode, stx_ino and stx_dev of struct statx
 
 _system_call = ctypes.CDLL(None, use_errno=True).syscall
@@ -81,6 +83,13 @@ def read_file_identity(path: bytes) -> FileIdentity:
     call_kernel(Call.STATX, _AT_FDCWD, path, _AT_STATX_DONT_SYNC, _STATX_TYPE | _STATX_INO, buffer)
     mode, inode, major, minor = _STATX_FIELDS.unpack(buffer)
     return FileIdentity(os.makedev(major, minor), inode, stat.S_IFMT(mode))
+
+
+def read_cached_size(path: bytes) -> int:
+    """Return the kernel's size of the file at `path`, which FUSE may not have updated."""
+    buffer = ctypes.create_string_buffer(_STATX_FIELDS.size)
+    call_kernel(Call.STATX, _AT_FDCWD, path, _AT_STATX_DONT_SYNC, _STATX_SIZE, buffer)
+    return int.from_bytes(buffer.raw[40:48], "little")
 
 
 def transfer_memory(

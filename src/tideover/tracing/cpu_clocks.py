@@ -2,6 +2,7 @@
 
 import os
 import resource
+import secrets
 import struct
 import time
 from collections.abc import Iterable
@@ -17,6 +18,8 @@ _TIMESPEC = struct.Struct("qq")
 _USAGE = struct.Struct("18q")  # struct rusage: two timevals, ru_maxrss and 13 counters
 _TIMES = struct.Struct("4q")  # struct tms
 TICK_MICROSECONDS = 10**6 // os.sysconf("SC_CLK_TCK")
+# See mpi/client/cpu_clocks.c.
+_OFFSETS, _OFFSETS_MARKER = struct.Struct("54q"), 0x31766B636F6C6364
 _PER_THREAD_BIT = 4  # CPUCLOCK_PERTHREAD_MASK
 
 
@@ -44,9 +47,14 @@ class CpuTimes(msgspec.Struct):
 
 
 class CpuClocks:
-    """Adds the times at the last restore to the results of the calls that read CPU time."""
+    """Adds the times at the last restore to the results of the calls that read CPU time.
+
+    Attributes:
+        cookie: The last argument of a call whose thread has the present offsets, and adds them.
+    """
 
     def __init__(self) -> None:
+        self.cookie = secrets.randbits(30) | 1 << 31
         self._offsets = CpuTimes()
         self._unreaped: dict[int, list[Usage]] = {}  # An ended process's offsets, by its pid.
 
@@ -93,6 +101,23 @@ class CpuClocks:
             self._unreaped[tid] = [self._offsets.processes[tid], self._offsets.children[tid]]
         for usages in (self._offsets.processes, self._offsets.children, self._offsets.threads):
             usages.pop(tid, None)
+
+    def supply_offsets(self, pid: int, tid: int, registers: Registers) -> bool:
+        """At the entry of a call, return whether its thread adds the offsets itself."""
+        address, marker, _ = registers.arguments[3:]
+        if marker != _OFFSETS_MARKER:
+            return False
+        offsets = self._offsets
+        values = [self.cookie, tid, offsets.elapsed_ticks]
+        for found in (
+            offsets.processes.get(pid),
+            offsets.threads.get(tid),
+            offsets.children.get(pid),
+        ):
+            usage = found or Usage()
+            values += (*msgspec.structs.astuple(usage)[:-1], *usage.counters)
+        write_memory(tid, address, _OFFSETS.pack(*values))
+        return True
 
     def adjust_result(self, pid: int, tid: int, registers: Registers) -> int:
         """Add the offsets to the output of the clock_gettime, getrusage or times in `registers`."""

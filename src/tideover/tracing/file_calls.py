@@ -12,7 +12,14 @@ import stat
 from tideover.errors import ProgramError
 from tideover.filesystem.layout import BYTECODE_DIRECTORY_NAME
 from tideover.filesystem.namespace import describe_outside_write
-from tideover.support.libc import PAGE_SIZE, Call, read_file_identity, read_memory, write_memory
+from tideover.support.libc import (
+    PAGE_SIZE,
+    Call,
+    read_cached_size,
+    read_file_identity,
+    read_memory,
+    write_memory,
+)
 from tideover.tracing.arch import RED_ZONE_BYTES, Registers
 from tideover.tracing.tracee import RepeatedCall
 
@@ -37,6 +44,7 @@ WRITING_CALLS: dict[int, tuple[int | None, int | None]] = {
 # The index of the descriptor that a call reads up to the kernel's cached size.
 SIZED_CALLS: dict[int, int] = {
     Call.COPY_FILE_RANGE: 0,
+    Call.LSEEK: 0,  # Only with SEEK_END.
     Call.MMAP: 4,
     Call.SENDFILE: 1,
     Call.SPLICE: 0,
@@ -46,16 +54,19 @@ _REMOVING_CALLS = (Call.RMDIR, Call.UNLINK, Call.UNLINKAT)
 _AT_FDCWD = -100
 
 
-def refresh_size(tid: int, registers: Registers) -> bool:
-    """Prepare a call of `SIZED_CALLS`. Return whether it reads a file of the file server."""
+def refresh_size(tid: int, registers: Registers) -> int | None:
+    """Prepare a call of `SIZED_CALLS`. Return the size, if it reads a file of the file server."""
     descriptor = registers.get_int_argument(SIZED_CALLS[registers.call_number])
     link_path = b"/proc/%d/fd/%d" % (tid, descriptor)
     with contextlib.suppress(OSError):  # The call itself fails then.
         device, _, file_type = read_file_identity(link_path)
         if file_type == stat.S_IFREG and device == read_file_identity(b"/").device:
-            os.stat(link_path)
-            return True
-    return False
+            size = os.stat(link_path).st_size
+            # The kernel discards a reply if it has applied an older one since the request.
+            while registers.call_number != Call.LSEEK and read_cached_size(link_path) < size:
+                size = min(size, os.stat(link_path).st_size)
+            return size
+    return None
 
 
 def check_mapping(tid: int, registers: Registers) -> int:

@@ -52,13 +52,13 @@ class ObservedCalls:
     def __init__(self, trees: TracedTrees) -> None:
         self._trees = trees
         self.killed_pids: set[int] = set()
-        self._clocks, self._identities = CpuClocks(), FileIdentities()
-        self._statistics, self._peers = ProcessStatistics(self._clocks), SocketPeers()
+        self.clocks, self._identities = CpuClocks(), FileIdentities()
+        self._statistics, self._peers = ProcessStatistics(self.clocks), SocketPeers()
         self._scratch_directory = ""
 
     def save(self, saved_directories: Iterable[str]) -> bytes:
         processes = self._trees.processes
-        cpu_times = self._clocks.save(processes.values())
+        cpu_times = self.clocks.save(processes.values())
         identities = self._identities.save(processes, saved_directories)
         killed_pids = sorted(self.killed_pids & processes.keys())
         start_times, peers = self._statistics.save(), self._peers.save(processes)
@@ -75,7 +75,7 @@ class ObservedCalls:
             raise CorruptDataError(
                 f"the tracer's saved state has version {state.version}, expected {_STATE_VERSION}"
             )
-        self._clocks.restore(state.cpu_times)
+        self.clocks.restore(state.cpu_times)
         self._identities.restore(state.identities)
         self._statistics.restore(state.start_times)
         self._peers.restore(state.socket_peers)
@@ -83,7 +83,7 @@ class ObservedCalls:
         self.killed_pids = set(state.killed_pids)
 
     def forget_thread(self, tid: int) -> None:
-        self._clocks.forget_thread(tid)
+        self.clocks.forget_thread(tid)
         self._trees.signals.forget_process(tid)
         self.killed_pids.discard(tid)
 
@@ -103,17 +103,22 @@ class ObservedCalls:
         elif number in PEER_CALLS:
             tracee.exit_handler = self._peers.create_exit_handler(tid, registers)
         elif number == Call.WAIT4:
-            tracee.exit_handler = functools.partial(self._clocks.adjust_child_usage, tid)
+            tracee.exit_handler = functools.partial(self.clocks.adjust_child_usage, tid)
         elif file_calls.is_reading_open(registers):
             with contextlib.suppress(OSError):  # The call itself fails with an invalid address.
                 self._open_corrected_file(tracee, registers)
         elif number in file_calls.WRITING_CALLS:
             tracee.exit_handler = functools.partial(file_calls.check_write, tid)
         elif number in file_calls.SIZED_CALLS:
-            if file_calls.refresh_size(tid, registers) and number == Call.MMAP:
+            size = file_calls.refresh_size(tid, registers)
+            if size is not None and number == Call.LSEEK:
+                descriptor, offset = registers.arguments[:2]
+                tracee.replace_arguments(registers, (descriptor, size + offset, os.SEEK_SET))
+            elif size is not None and number == Call.MMAP:
                 tracee.exit_handler = functools.partial(file_calls.check_mapping, tid)
         elif number in CPU_TIME_CALLS:
-            tracee.exit_handler = functools.partial(self._clocks.adjust_result, pid, tid)
+            if not self.clocks.supply_offsets(pid, tid, registers):
+                tracee.exit_handler = functools.partial(self.clocks.adjust_result, pid, tid)
         elif number == Call.RT_SIGPENDING:
             tracee.exit_handler = functools.partial(self._filter_pending_set, tracee)
         elif number in SENDING_CALLS:

@@ -70,6 +70,7 @@ class Tracer:
         self._tracees: dict[int, Tracee] = {}
         self._trees = TracedTrees(self._statuses, self._signals, self._tracees, {})
         self._calls = ObservedCalls(self._trees)
+        self.clock_cookie = self._calls.clocks.cookie
         self.affinities = HiddenAffinities(self._tracees)
         self._events: list[TracerEvent] = []
         self._root_pids: set[int] = set()
