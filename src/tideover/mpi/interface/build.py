@@ -22,6 +22,7 @@ COMPILE_COMMAND = (
 )
 _PACKAGE_DIRECTORY = Path(__file__).parent
 _CORE_DIRECTORY = _PACKAGE_DIRECTORY.parent / "client"
+_CLOCK_SOURCE = _CORE_DIRECTORY / "cpu_clocks.c"
 
 
 def build_libraries() -> Path:
@@ -75,9 +76,11 @@ def _build_client(abi: Abi, output_directory: Path) -> None:
         client_path,
         *(f"-I{_PACKAGE_DIRECTORY}", f"-I{_CORE_DIRECTORY}", f"-Wl,-soname,{abi.sonames[0]}"),
         "-Wl,-z,nodelete",  # The supervisor keeps addresses of its variables.
-        *(source_path, _CORE_DIRECTORY / "core.c", "-ldl", "-lpthread", "-lm"),
+        *(source_path, _CORE_DIRECTORY / "core.c", _CLOCK_SOURCE, "-ldl", "-lpthread", "-lm"),
     )
     source_path.write_text(
         "int MPI_Init();\n__attribute__((used, retain)) void *init = MPI_Init;\n"
     )
-    _compile(output_directory / f"{abi.name}-alias.so", source_path, client_path)
+    # A Fortran program may link only the alias, which then precedes the C library.
+    alias_path = output_directory / f"{abi.name}-alias.so"
+    _compile(alias_path, source_path, _CLOCK_SOURCE, client_path, "-ldl")
