@@ -1,14 +1,13 @@
-"""Writes jobs to a store without running them."""
+"""Writes jobs of format 2 to a store without running them."""
 
-import tempfile
-from pathlib import Path
+import struct
 
+import msgspec
 from typer.testing import CliRunner
 
+from tideover.archive.released.piece import PieceHeader, PieceLabel
 from tideover.cli.main import app
-from tideover.output.directory import OutputDirectory
-from tideover.protocol.records import FORMAT_VERSION, Commit, JobDescription, Record
-from tideover.rank.piece import PieceLabel, PieceWriter
+from tideover.protocol.records import Commit, JobDescription, Record
 from tideover.state.codec import encode_state
 from tideover.store.checkpoints import CheckpointStore, PieceEntry, compute_bundle_digest
 from tideover.store.commit_log import CommitLog
@@ -17,7 +16,7 @@ from tideover.store.digests import compute_piece_digest
 
 def create_job(store, group_count, group_size=1, job_id="source-id"):
     job = JobDescription(
-        format_version=FORMAT_VERSION,
+        format_version=2,
         job_id=job_id,
         group_count=group_count,
         group_size=group_size,
@@ -27,24 +26,27 @@ def create_job(store, group_count, group_size=1, job_id="source-id"):
     return job
 
 
+def encode_piece(label, step, state):
+    data = bytes(encode_state(state).pack())
+    header = msgspec.msgpack.encode(PieceHeader(label, step, b"", b"", 0, len(data), None))
+    suffix = struct.pack("<8sQ", b"TDPIECE\x01", len(header))
+    return memoryview(data + bytes(-len(data) % 64) + header + suffix)
+
+
 def commit_states(store, step, states, level="store", keep=None):
     """Commit one state per rank, and delete the checkpoints that this retires."""
     log = CommitLog(store)
     job, checkpoint_id, digests = log.read_job(), f"1-0-{step}", []
     checkpoints = CheckpointStore(store, job.job_id)
-    with tempfile.TemporaryDirectory() as directory:
-        output = OutputDirectory(Path(directory)).snapshot()
-        for group in range(job.group_count):
-            key, entries = (checkpoint_id, group), []
-            for index in range(job.group_size):
-                rank = group * job.group_size + index
-                label = PieceLabel(job.job_id, checkpoint_id, rank)
-                piece = PieceWriter(label, step, output, encode_state(states[rank]))
-                piece.write_to(buffer := memoryview(bytearray(piece.byte_count)))
-                entries.append(PieceEntry(len(buffer), compute_piece_digest(buffer)))
-                checkpoints.upload_piece(key, index, buffer, entries[-1].digest, lambda size: None)
-            checkpoints.write_index(key, entries)
-            digests.append(compute_bundle_digest(key, entries))
+    for group in range(job.group_count):
+        key, entries = (checkpoint_id, group), []
+        for index in range(job.group_size):
+            rank = group * job.group_size + index
+            buffer = encode_piece(PieceLabel(job.job_id, checkpoint_id, rank), step, states[rank])
+            entries.append(PieceEntry(len(buffer), compute_piece_digest(buffer)))
+            checkpoints.upload_piece(key, index, buffer, entries[-1].digest, lambda size: None)
+        checkpoints.write_index(key, entries)
+        digests.append(compute_bundle_digest(key, entries))
     commit = Commit(
         checkpoint_id=checkpoint_id,
         step=step,

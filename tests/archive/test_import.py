@@ -1,64 +1,79 @@
 """The import of `--restart-from`, without nodes."""
 
+import contextlib
 import itertools
 import shutil
-import threading
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
-from tests.archive.support import commit_states, create_job, run_command
-from tests.compatibility.stored_job import MODEL, RANK_COUNT, STORE_PATH, STORED_JOB_NAME
+from tests.archive.support import create_job, run_command
 from tests.harness.commands import read_files
-from tests.state.support import describe_state
-from tideover import load_checkpoint
+from tests.harness.driver import JobDriver
 from tideover.agent.startup.registration import register_job
 from tideover.agent.startup.restart import import_origin
 from tideover.agent.store_access import StoreAccess
-from tideover.archive.reader import StoredJob
+from tideover.archive.files import CheckpointFiles
+from tideover.archive.reader import CheckpointReader, StoredJob
 from tideover.cli.cluster_settings import create_cluster_settings
 from tideover.cli.options import JobOptions
 from tideover.errors import ConfigurationError, CorruptDataError, StoreError
 from tideover.launcher.preparation import discard_idle_job, prepare_job
-from tideover.output.manifest import OutputSection
 from tideover.protocol.instructions import ReadStore
-from tideover.protocol.records import KeepPolicy, Leader, Outcome
+from tideover.protocol.records import Leader, Outcome
 from tideover.store.checkpoints import CheckpointStore
 from tideover.store.commit_log import CommitLog
 from tideover.store.directory import DirectoryStore
 from tideover.store.location import open_store
 
+RANK_COUNT = 4
+
+
+@pytest.fixture(scope="module")
+def source_job(kernel_support, tmp_path_factory):
+    directories = map(tmp_path_factory.mktemp, ("launch", "root"))
+    with contextlib.closing(JobDriver(*directories)) as job:
+        job.write_program(step='np.save(f"{step}-{comm.rank}", state["u"])', step_count=6)
+        job.run_command("run", "--ranks-per-node", 2, "--spares", 0, "model.py", 0)
+    return job
+
 
 @pytest.fixture(autouse=True)
-def store_path(tmp_path, monkeypatch):
+def store_path(source_job, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    shutil.copytree(STORE_PATH / STORED_JOB_NAME, tmp_path / "store" / "source")
+    # No other process runs these jobs, so the wait for a silent lease is needless.
+    monkeypatch.setattr("tideover.admin.liveness.wait_for_activity", lambda *_: False)
+    shutil.copy(source_job.directory / "model.py", tmp_path)
+    shutil.copytree(source_job.store_path / "job", tmp_path / "store" / "source")
     return tmp_path / "store"
 
 
 def create_settings(**options):
     options = {"job": "new", "restart_from": "source", "nodes": RANK_COUNT, **options}
     return create_cluster_settings(
-        JobOptions(command=[str(MODEL), "9"], store="store", **options), token="token"
+        JobOptions(command=["model.py", "0"], store="store", **options), token="token"
     )
 
 
-def read_checkpoint(name):
-    """Return the states, and the output files from the job's own pieces and chunks."""
-    job, files = StoredJob("store", name, None), {}
-    checkpoint = job.open_checkpoint()
-    for rank in range(RANK_COUNT):
-        buffer = memoryview(bytearray(checkpoint.read_entry(rank).byte_count))
-        section = OutputSection(checkpoint.read_piece(rank, buffer).output)
-        for entry in section.manifest.files:
-            files[entry.path] = b"".join(
-                section.inline_chunks.get(chunk.digest) or job.store.get(f"chunks/{chunk.digest}")
-                for chunk in entry.chunks
-            )
-    return describe_state(load_checkpoint("store", name).states), files
+def read_imported_files(name="new"):
+    """Return the files of the job's first commit, from its own pieces and chunks."""
+    job = StoredJob("store", name, None)
+    files = CheckpointFiles(CheckpointReader(job, CommitLog(job.store).read(1).newest_commit))
+    contents = files.open_contents()
+    return {
+        file.path: b"".join(contents.read_file(contents.describe_file(file)))
+        for file in files.list_files()
+    }
+
+
+@pytest.fixture
+def expected(store_path):
+    prepare_job(create_settings(job="reference"))
+    files = read_imported_files("reference")
+    assert sum(path.endswith(b".npy") for path in files) == 6 * RANK_COUNT
+    return files
 
 
 def interrupt_import(monkeypatch, settings):
@@ -70,8 +85,8 @@ def interrupt_import(monkeypatch, settings):
         prepare_job(settings)
 
 
-def test_import_resumes_after_a_failure_of_any_write(store_path, monkeypatch):
-    expected, source_files = read_checkpoint("source"), read_files(store_path / "source")
+def test_import_resumes_after_a_failure_of_any_write(store_path, monkeypatch, expected):
+    source_files = read_files(store_path / "source")
     create_staged_file, settings = (
         DirectoryStore.create_staged_file,
         create_settings(nodes=2, ranks_per_node=2),
@@ -95,91 +110,73 @@ def test_import_resumes_after_a_failure_of_any_write(store_path, monkeypatch):
                 pass
         store, tail = prepare_job(settings)
         assert (tail.index, tail.is_import, store.list_keys("imports")) == (1, True, [])
-        assert read_checkpoint("new") == expected
+        assert read_imported_files() == expected
 
     assert write_count > 2 * RANK_COUNT
     assert read_files(store_path / "source") == source_files
 
 
-def test_nodes_share_the_work_and_take_over_from_a_dead_node(monkeypatch):
+def test_node_takes_over_from_a_dead_node(monkeypatch, expected):
     settings = create_settings()
     interrupt_import(monkeypatch, settings)
     store = open_store("store", "new")
-    job, upload_piece = CommitLog(store).read_job(), CheckpointStore.upload_piece
-    uploads, barrier = [], threading.Barrier(3)
-
-    def record_upload(self, key, *arguments):
-        uploads.append(key[1])
-        if len(uploads) <= 3:
-            barrier.wait(60)
-        upload_piece(self, key, *arguments)
-
-    monkeypatch.setattr(CheckpointStore, "upload_piece", record_upload)
-    (dead_lease,) = store.list_keys("imports")
+    job = CommitLog(store).read_job()
+    assert store.list_keys("imports")
     with ThreadPoolExecutor(3) as executor:
         futures = [
             executor.submit(import_origin, settings.node, store, job, lease_seconds=1.0)
             for _ in range(3)
         ]
-
     assert [future.result() for future in futures] == [6] * 3
-    dead_group = int(dead_lease.rpartition("/")[2])
-    assert Counter(uploads[:3]) == Counter(set(range(RANK_COUNT)) - {dead_group})
-    assert read_checkpoint("new") == read_checkpoint("source")
+    assert read_imported_files() == expected
 
 
-def test_running_source_retires_the_checkpoint_during_the_import(monkeypatch):
-    source = open_store("store", "running", create=True)
-    create_job(source, RANK_COUNT)
-    commit_states(source, 10, [{"step": 10}] * RANK_COUNT)
-    write_index = CheckpointStore.write_index
-
-    def write_and_advance_source(self, key, entries):
-        write_index(self, key, entries)
-        monkeypatch.setattr(CheckpointStore, "write_index", write_index)
-        for step in (20, 30):
-            commit_states(source, step, [{"step": step}] * RANK_COUNT)
-
-    monkeypatch.setattr(CheckpointStore, "write_index", write_and_advance_source)
-    prepare_job(create_settings(restart_from="running"))
-    assert list(load_checkpoint("store", "new").states.values()) == [{"step": 30}] * RANK_COUNT
+def test_interruption_ends_the_import_before_its_record(monkeypatch):
+    settings = create_settings()
+    interrupt_import(monkeypatch, settings)
+    log = CommitLog(store := open_store("store", "new"))
+    interrupt = Mock(side_effect=[None, None, *[InterruptedError] * 100])
+    with pytest.raises(InterruptedError):
+        import_origin(
+            settings.node, store, log.read_job(), lease_seconds=0, check_interruption=interrupt
+        )
+    assert log.read(1) is None
 
 
 def test_chosen_checkpoint_is_part_of_the_origin():
-    source = open_store("store", "kept", create=True)
-    create_job(source, RANK_COUNT)
-    for step in (10, 20, 30, 40, 50):
-        commit_states(source, step, [{"step": step}] * RANK_COUNT, keep=KeepPolicy(4))
-    listing = run_command("checkpoints", "--store", "store", "--job", "kept").splitlines()
-    assert [line.split()[-1] for line in listing[1:]] == [f"kept@{n}" for n in (50, 40, 30, 20)]
-
     for _ in range(2):
-        prepare_job(create_settings(restart_from="kept@20"))
-        assert list(load_checkpoint("store", "new").states.values()) == [{"step": 20}] * RANK_COUNT
+        prepare_job(create_settings(restart_from="source@6"))
     for origin, message in [
-        ("kept@10", "only of step 20, 30, 40 and 50"),
-        ("kept@30", "was not started with this --restart-from"),
-        ("kept", "was not started with this --restart-from"),
-        ("kept@", "expected JOB or JOB@STEP"),
+        ("source@7", "no checkpoint of step 7"),
+        ("source", "was not started with this --restart-from"),
+        ("source@", "expected JOB or JOB@STEP"),
     ]:
         with pytest.raises(ConfigurationError, match=message):
             prepare_job(create_settings(restart_from=origin))
 
 
-def test_clean_keeps_what_a_restart_needs(store_path):
-    expected, source = read_checkpoint("source"), open_store("store", "source")
-    chunk_count = len(source.list_keys("chunks"))
+def test_reduction_order_is_inherited(monkeypatch):
+    def open_pairwise_job(*arguments):
+        job = StoredJob(*arguments)
+        job.description = replace(job.description, reduction_order="pairwise")
+        return job
+
+    monkeypatch.setattr("tideover.agent.startup.restart.StoredJob", open_pairwise_job)
+    store, _ = prepare_job(create_settings())
+    assert CommitLog(store).read_job().reduction_order == "pairwise"
+
+
+def test_clean_keeps_what_a_restart_needs(expected):
+    source = open_store("store", "source")
     for _ in range(2):
         run_command("clean", "--store", "store", "--job", "source")
-    assert 0 < len(source.list_keys("chunks")) < chunk_count
-
     prepare_job(create_settings())
-    assert read_checkpoint("new") == expected
+    assert read_imported_files() == expected
 
-    source.put("output/field_0_1.bin", bytes(128))
-    with pytest.raises(
-        CorruptDataError, match=r"no valid copy of its output file 'field_0_1\.bin'"
-    ):
+    for key in source.list_keys("checkpoints"):
+        if key.endswith("1-1.piece"):
+            source.put(key, bytes(128))
+    with pytest.raises(CorruptDataError, match="step 6 of the job 'source' is corrupt"):
         prepare_job(create_settings(job="other"))
     run_command("clean", "--store", "store", "--job", "source", "--final-state")
     assert source.list_keys("chunks") == []
@@ -190,6 +187,7 @@ def test_clean_keeps_what_a_restart_needs(store_path):
 def test_refusals_change_nothing_even_with_fresh(store_path):
     prepare_job(create_settings())
     create_job(open_store("store", "empty", create=True), RANK_COUNT)
+    prepare_job(create_settings(job="plain", restart_from=None))
     (store_path / "link").symlink_to("source")
     files = read_files(store_path)
     for options, message in [
@@ -206,7 +204,7 @@ def test_refusals_change_nothing_even_with_fresh(store_path):
         with pytest.raises(ConfigurationError, match=message):
             discard_idle_job(settings.node)
     with pytest.raises(ConfigurationError, match="was not started with this --restart-from"):
-        prepare_job(create_settings(job="empty"))
+        prepare_job(create_settings(job="plain"))
     assert read_files(store_path) == files
 
 
@@ -251,7 +249,9 @@ def test_program_may_change_only_while_the_job_is_idle_and_has_saved_no_step():
 
     tail = log.append(log.read_tail().with_leader(Leader((1, 0), "node-0", "127.0.0.1:1")))
     assert_refused(original)
-    tail = log.append(tail.with_commit(replace(tail.newest_commit, checkpoint_id="1-0-1", step=7)))
+    tail = log.append(
+        tail.with_commit(replace(tail.newest_commit, checkpoint_id="1-0-1", step=7, cut_number=9))
+    )
     log.append(tail.with_outcome(Outcome("stopped")))
     assert_refused(original)
     assert register_job(store, corrected) == corrected

@@ -141,5 +141,5 @@ def test_running_job_retires_the_checkpoint_during_the_read(store, tmp_path, mon
 def test_import_of_tideover_loads_no_store_module():
     code = "import sys, tideover; tideover.init; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
-    assert "tideover.rank.job" in modules
+    assert "tideover.job.handle" in modules
     assert not [name for name in modules if name.startswith(("tideover.store", "netCDF4"))]

@@ -8,15 +8,12 @@ import numpy as np
 from tideover.state.codec import StateOrigins, encode_state, record_origins
 
 
-def save_state(state, origins=None, fill_byte=0xA5):
-    encoded = encode_state(state, origins)
-    buffer = memoryview(bytearray([fill_byte]) * encoded.byte_count)
-    encoded.write_to(buffer)
-    return buffer
+def save_state(state, origins=None):
+    return encode_state(state, origins).pack()
 
 
 def start_process(create_program):
-    """Run set-up and step 0 as a rank does. `create_program` returns the state and `advance`."""
+    """Run set-up and step 0, as in format 2. `create_program` returns the state and `advance`."""
     state, advance = create_program()
     origins = StateOrigins()
     record_origins(state, origins)

@@ -29,8 +29,8 @@ from tideover.archive.netcdf import write_netcdf
 from tideover.archive.npz import write_npz
 from tideover.archive.variables import list_variables
 from tideover.errors import ProgramError
-from tideover.state.codec import find_difference, read_state, restore_state
-from tideover.state.late_entries import LateEntries
+from tideover.job.variables import Variables
+from tideover.state.codec import read_state, restore_state
 
 BERLIN = zoneinfo.ZoneInfo("Europe/Berlin")
 
@@ -162,7 +162,7 @@ def restore_in_new_process(create_program, step_count):
     saved = save_state(state, origins)
     restored, _, new_origins = start_process(create_program)
     restore_state(restored, saved, new_origins)
-    assert find_difference(saved, save_state(restored, new_origins)) is None
+    assert saved == save_state(restored, new_origins)
     return state, restored
 
 
@@ -183,7 +183,7 @@ def test_value_is_read_and_exported(tmp_path, name):
     if name in LIBRARY_VALUES:
         assert repr(state["value"]) == repr(VALUES[name]())
     else:
-        copy = read_state(save_state({"value": VALUES[name]()}), has_program=True)
+        restore_state(copy := {}, save_state({"value": VALUES[name]()}))
         assert repr(copy["value"]) == repr(VALUES[name]())
     variables = [variable for _, variable in list_variables(state)]
     write_netcdf(tmp_path / "file.nc", variables, {"rank": 0, "step": 0})
@@ -242,8 +242,10 @@ def test_references_from_set_up_see_the_restored_values(first_step):
             values["table"].loc[step] = step
             values["field"] += 1
 
-        state, _, origins = start_process(lambda: ({}, advance))
-        LateEntries(advance, state, origins)
+        state = {}
+        variables = Variables(state, {"values": values})
+        origins = variables.collect_origins()
+        advance(state, 0)
         return state, advance, origins, values
 
     state, advance, origins, values = create_process()
@@ -272,8 +274,6 @@ def test_tables_that_shared_memory_do_not_write_to_each_other():
 def test_dataset_that_is_still_in_its_file(tmp_path):
     create_dataset().to_netcdf(tmp_path / "file.nc")
     with xr.open_dataset(tmp_path / "file.nc") as dataset:
-        with pytest.raises(ProgramError, match="still in a file"):
-            save_state({"examined": dataset})
         state, _, origins = start_process(lambda: ({}, lambda state, step: None))
         state.update(level=dataset["t"].isel(time=1), all=dataset)
         saved = save_state(state, origins)
@@ -314,8 +314,8 @@ def test_dataset_keeps_zarr_codecs(tmp_path, zarr_format):
 def test_restore_does_not_write_into_constant_with_other_values():
     def create_process(point):
         state = {"point": point}
-        _, advance, origins = start_process(lambda: (state, lambda state, step: point))
-        LateEntries(advance, state, origins)
+        _, _, origins = start_process(lambda: (state, lambda state, step: point))
+        origins.constants.add_record("point", point)
         return state, origins
 
     state, origins = create_process(Point(1.0, None))
@@ -353,10 +353,8 @@ def test_state_may_be_an_object(kind):
 
 
 def test_paths_name_attributes():
-    with pytest.raises(ProgramError, match=r"state\['a'\]\.history\[0\]\['b'\] cannot"):
+    with pytest.raises(ProgramError, match=r"state\['a'\]\.history\[0\]\['b'\] is not"):
         save_state({"a": Fields(np.ones(1), [collections.Counter(b=object())])})
-    first, second = (save_state({"a": Fields(np.full(1, value))}) for value in (1, 2))
-    assert find_difference(first, second) == "state['a'].u"
 
 
 OPERATIONS = st.lists(

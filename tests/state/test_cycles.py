@@ -8,8 +8,8 @@ import pytest
 
 from tests.state.support import save_state, start_process
 from tideover.archive.variables import list_variables
-from tideover.state.codec import encode_state, find_difference, read_state, restore_state
-from tideover.state.value_digests import compute_key_digests
+from tideover.job.variables import compute_state_digest
+from tideover.state.codec import encode_state, read_state, restore_state
 
 
 class Cell:
@@ -41,14 +41,13 @@ def start_mesh(step_count):
 def test_tree_with_parent_links_is_restored(step_count):
     state, origins = start_mesh(3)
     saved = save_state(state, origins)
-    identities = origins.constants.describe_identities(encode_state(state, origins).records)
+    identities = encode_state(state, origins).identities
     restored, new_origins = start_mesh(step_count)
     root = restored["root"]
     restore_state(restored, saved, new_origins, identities)
     assert restored["root"] is root is root.children[0].children[1].parent.parent
     assert restored["edge"].cells[1] is restored["edge"]
-    assert find_difference(saved, save_state(restored, new_origins)) is None
-    assert compute_key_digests(restored) == compute_key_digests(state)
+    assert saved == save_state(restored, new_origins)
 
 
 def test_tree_is_read_and_exported_without_parent_links():
@@ -63,8 +62,8 @@ def test_complete_graph_is_hashed_and_exported_once():
     nodes = [types.SimpleNamespace(index=index) for index in range(25)]
     for node in nodes:
         node.neighbors = nodes.copy()
-    digests = compute_key_digests({"nodes": nodes})
+    digests = compute_state_digest({"nodes": nodes})
     variables = list_variables(read_state(save_state({"nodes": nodes})))
     assert sorted(int(variable.array) for _, variable in variables) == list(range(25))
     nodes[-1].index += 1
-    assert compute_key_digests({"nodes": nodes}) != digests
+    assert compute_state_digest({"nodes": nodes}) != digests

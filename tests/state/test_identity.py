@@ -1,14 +1,13 @@
 """Which existing objects a restore reuses, as a program with outside references observes it."""
 
 import mmap
-import weakref
 
 import numpy as np
 import pytest
 
 from tests.state.support import describe_state, save_state, start_process
 from tideover.errors import ProgramError
-from tideover.state.codec import encode_state, find_difference, read_state, restore_state
+from tideover.state.codec import encode_state, read_state, restore_state
 
 
 class Accumulator:
@@ -160,7 +159,8 @@ def test_restore_at_any_step_continues_like_the_uninterrupted_run(create_program
                 encode_state(state, origins)
             restore_state(state, buffers[saved_step], origins)
             for step in range(saved_step, step_count):
-                assert find_difference(save_state(state, origins), buffers[step]) is None
+                current, saved = read_state(save_state(state, origins)), read_state(buffers[step])
+                assert describe_state(current) == describe_state(saved)
                 advance(state, step)
             assert describe_state(state) == expected
 
@@ -212,14 +212,6 @@ def test_write_protected_memory_is_reused_only_if_it_is_equal():
     assert constant.tolist() == [0, 0]
 
 
-def test_origins_release_arrays_that_the_program_dropped():
-    state, _, origins = start_process(lambda: ({"a": [np.zeros(9)[1:]]}, lambda state, step: None))
-    base = weakref.ref(state["a"][0].base)
-    state["a"] = None
-    encode_state(state, origins)
-    assert base() is None
-
-
 def test_late_object_that_cannot_be_created_again_is_refused():
     class LocalAccumulator(Accumulator):
         pass
@@ -227,7 +219,7 @@ def test_late_object_that_cannot_be_created_again_is_refused():
     state, _, origins = start_process(create_lazy_program)
     for late_object in (LocalAccumulator(), Accumulator(load_style=object())):
         state["late"] = late_object
-        with pytest.raises(ProgramError, match=r"state\['late'\].*in set-up or in step 0"):
+        with pytest.raises(ProgramError, match=r"state\['late'\].*in set-up"):
             encode_state(state, origins)
 
 
@@ -237,7 +229,7 @@ def test_missing_object_and_wrong_state_type_are_reported():
     with pytest.raises(ProgramError, match=r"state\['model'\] was saved as a Accumulator"):
         restore_state({}, buffer)
     with pytest.raises(ProgramError, match="saved as a dict"):
-        restore_state(Accumulator(), buffer)
+        restore_state(Accumulator(), save_state({}))
 
 
 def test_load_state_dict_that_breaks_aliasing_is_reported():

@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 from hypothesis.extra import numpy as numpy_strategies
 
 from tests.state.support import describe_state, save_state, start_process
-from tideover.state.codec import find_difference, read_state, restore_state
+from tideover.state.codec import read_state, restore_state
 
 PROPERTY_SETTINGS = settings(
     max_examples=150,
@@ -88,13 +88,11 @@ def test_restore_into_an_unrelated_state_is_exact(source, target):
     (state, _), (other_state, _) = source, target
     expected = describe_state(state)
     buffer = save_state(state)
-    are_equal = save_state(other_state) == buffer
-    assert (find_difference(buffer, save_state(other_state)) is None) == are_equal
 
     restore_state(other_state, buffer)
 
     assert describe_state(other_state) == describe_state(read_state(buffer)) == expected
-    assert save_state(other_state, fill_byte=0) == buffer
+    assert save_state(other_state) == buffer
 
 
 @PROPERTY_SETTINGS
@@ -120,4 +118,4 @@ def test_rollback_is_exact_and_keeps_recorded_objects(initial, data):
 
     assert describe_state(state) == expected
     assert all(state[key] is value for key, value in kept.items())
-    assert save_state(state, origins, fill_byte=0) == buffer
+    assert save_state(state, origins) == buffer

@@ -8,6 +8,5 @@ def test_set_with_none_keeps_order_of_colliding_items():
     for numbers in ((first, first + 8), (first + 8, first)):
         members = {None}
         members.update(numbers)
-        encoded = encode_state({"members": members})
-        encoded.write_to(buffer := memoryview(bytearray(encoded.byte_count)))
+        buffer = encode_state({"members": members}).pack()
         assert list(read_state(buffer)["members"]) == list(members)

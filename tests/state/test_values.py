@@ -12,8 +12,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from tests.state.support import describe_state, save_state
 from tideover.errors import CorruptDataError, ProgramError
 from tideover.state import format as state_format
-from tideover.state.codec import encode_state, find_difference, read_state, restore_state
-from tideover.state.value_digests import compute_key_digests
+from tideover.state.codec import encode_state, read_state, restore_state
 
 SIGNALING_NAN = struct.unpack("d", struct.pack("Q", 0xFFF0_0000_0000_0123))[0]
 PADDED = np.dtype([("a", "u1"), ("b", [("c", "u1"), ("d", "f8")], (2,))], align=True)
@@ -98,12 +97,12 @@ def test_value_is_restored_exactly(name):
     buffer = save_state(state)
     equal_state = {"value": VALUE_FACTORIES[name]()}
 
-    assert save_state(equal_state, fill_byte=0) == buffer
+    assert save_state(equal_state) == buffer
     assert describe_state(read_state(buffer)) == expected
     for target in ({}, {"other": {1}, "value": np.zeros(3)}, equal_state):
         restore_state(target, buffer)
         assert describe_state(target) == expected
-        assert find_difference(save_state(target), buffer) is None
+        assert save_state(target) == buffer
 
 
 def create_cycle():
@@ -132,7 +131,7 @@ def create_deep_list():
         (lambda: collections.ChainMap(), "ChainMap"),
         (lambda: type("Items", (list,), {})(), "Items"),
         (lambda: type("Resource", (), {"__del__": lambda self: None})(), "Resource"),
-        (lambda: {object(): 1}, "key <object"),
+        (lambda: {object(): 1}, "key of type object"),
         (lambda: [data := bytearray(8), np.frombuffer(data)], "view of a bytearray"),
         (create_cycle, "contains itself"),
         (create_deep_list, "levels deep"),
@@ -143,9 +142,12 @@ def test_unsupported_value_is_refused_with_its_key_path(create_value, reason):
         encode_state({"b": np.zeros(1), "a": [0, 1, create_value()]})
 
 
-def test_state_must_be_a_dict_or_an_object():
-    with pytest.raises(ProgramError, match="not a list"):
-        encode_state([])
+def test_state_may_be_any_supported_value():
+    state = np.zeros(3)
+    restore_state(state, save_state(np.ones(3)))
+    assert (state.tolist(), read_state(save_state([None]))) == ([1, 1, 1], [None])
+    with pytest.raises(ProgramError, match="another type or shape"):
+        restore_state(state, save_state(np.ones(4)))
 
 
 @pytest.mark.parametrize("dtype", [PADDED, np.longdouble, np.clongdouble])
@@ -170,15 +172,11 @@ def test_size_follows_the_distinct_bytes_of_the_views():
     assert encode_state({"views": views}).byte_count < base.nbytes + 1000
 
 
-def test_array_bytes_are_aligned_and_the_rest_of_the_buffer_is_untouched():
+def test_array_bytes_are_aligned():
     encoded = encode_state({"a": np.frombuffer(b"first", "u1"), "b": np.frombuffer(b"last", "u1")})
-    buffer = bytearray(b"\xff" * (encoded.byte_count + 10))
-    encoded.write_to(memoryview(buffer))
+    buffer = bytes(encoded.pack())
     assert buffer.index(b"first") % 64 == buffer.index(b"last") % 64 == 0
-    assert buffer[encoded.byte_count :] == b"\xff" * 10
-    assert read_state(memoryview(buffer))["b"].tobytes() == b"last"
-    with pytest.raises(ValueError, match=f"has 8 bytes, but {encoded.byte_count} are needed"):
-        encoded.write_to(memoryview(buffer)[:8])
+    assert read_state(memoryview(buffer + b"\xff" * 10))["b"].tobytes() == b"last"
 
 
 def test_no_reference_to_the_buffer_is_kept():
@@ -186,7 +184,7 @@ def test_no_reference_to_the_buffer_is_kept():
     encoded = encode_state(state)
     restored = {}
     with mmap.mmap(-1, encoded.byte_count) as memory, memoryview(memory) as buffer:
-        encoded.write_to(buffer)
+        buffer[:] = encoded.pack()
         restore_state(restored, buffer.toreadonly())
     assert describe_state(restored) == describe_state(state)
 
@@ -203,30 +201,3 @@ def test_invalid_buffer_is_refused_before_the_state_changes():
         with pytest.raises(CorruptDataError):
             restore_state(state, memoryview(content))
     assert not state["a"].any()
-
-
-@pytest.mark.parametrize(
-    ("change_state", "expected_path"),
-    [
-        (lambda state: None, None),
-        (lambda state: state["a"][1].put(2, -0.0), "state['a'][1]"),
-        (lambda state: state["a"].append(0), "state['a'][2]"),
-        (lambda state: state["a"].pop(), "state['a'][1]"),
-        (lambda state: state[1, 2].update(x=-0.0), "state[(1, 2)]['x']"),
-        (lambda state: state[1, 2].update(x=0), "state[(1, 2)]['x']"),
-        (lambda state: state["rng"].random(), "state['rng']"),
-        (lambda state: state.update(extra=1), "state['extra']"),
-        (lambda state: state["a"][1].setflags(write=False), "state['a'][1]"),
-    ],
-)
-def test_find_difference_names_the_first_differing_entry(change_state, expected_path):
-    state = {"a": [np.nan, np.zeros(3)], (1, 2): {"x": 0.0}, "rng": np.random.default_rng(1)}
-    before = save_state(state)
-    change_state(state)
-    after = save_state(state)
-    assert find_difference(before, after) == find_difference(after, before) == expected_path
-
-
-def test_digest_of_a_deep_list_is_refused_with_its_key_path():
-    with pytest.raises(ProgramError, match=r"state\['tree'\].*levels deep"):
-        compute_key_digests({"u": np.zeros(1), "tree": create_deep_list()})

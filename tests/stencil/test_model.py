@@ -124,9 +124,7 @@ def test_new_process_continues_from_a_saved_state(compute_digest, example, saved
         if saved:
             restore_state(state, saved[first_step], origins)
         for step in range(first_step, step_count):
-            encoded = encode_state(state, origins)
-            buffer = memoryview(bytearray(encoded.byte_count))
-            encoded.write_to(buffer)
+            buffer = encode_state(state, origins).pack()
             assert saved.setdefault(step, buffer) == buffer
             advance(state, step)
 

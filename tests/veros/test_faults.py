@@ -10,18 +10,13 @@ import numpy as np
 import xarray
 
 from tests.harness import gated_jobs as gated
-from tests.harness.commands import TIMEOUT_SECONDS, read_files, wait_until
+from tests.harness.commands import TIMEOUT_SECONDS, read_files
+from tests.harness.driver import PROGRAMS as GATE_DIRECTORY
 from tests.harness.driver import JobDriver
-from tideover.protocol import history
 
 PROGRAMS = Path(__file__).with_name("programs")
 ACC, BASIN = PROGRAMS / "gated_acc.py", PROGRAMS / "gated_basin.py"
 INTERVALS = ["--checkpoint-interval", "1s", "--store-interval", "1s"]
-
-
-def wait_for_rehearsal(job):
-    wait_until(lambda: job.read_events(history.Synchronized), "the rehearsal")
-    return gated.wait_for_commit(job, 1)
 
 
 def recover_from_loss(job, node):
@@ -34,23 +29,27 @@ def run_plain_veros(directory, step_count, *program):
     subprocess.run(
         [sys.executable, *program],
         cwd=directory,
-        env={**os.environ, "GATE_STEP_COUNT": str(step_count), "PLAIN_VEROS": "1"},
+        env={
+            **os.environ,
+            "PYTHONPATH": str(GATE_DIRECTORY),
+            "GATE_STEP_COUNT": str(step_count),
+            "PLAIN_VEROS": "1",
+        },
         check=True,
         timeout=TIMEOUT_SECONDS,
     )
-    (directory / "step_count").unlink()
 
 
 def run_references(job, *program):
     """Return the files and lines of an uninterrupted job. Veros alone writes to `plain`."""
     step_count = gated.read_step_count(job)
-    (job.directory / "reference").mkdir()
-    reference = JobDriver(job.directory / "reference")
+    (job.root / "reference").mkdir()
+    reference = JobDriver(job.root / "reference")
     reference.environment["GATE_STEP_COUNT"] = str(step_count)
     try:
         # Another layout, which must not affect the result.
         launcher = gated.start_gated(reference, 1, 4, "--spares", 0, *program)
-        run_plain_veros(job.directory / "plain", step_count, *program)
+        run_plain_veros(job.root / "plain", step_count, *program)
         assert launcher.wait() == 0, launcher.stderr
     finally:
         reference.close()
@@ -90,7 +89,7 @@ def assert_equivalent_restart(actual_path, expected_path):
 
 
 def assert_equivalent_to_plain_veros(job):
-    plain_directory = job.directory / "plain"
+    plain_directory = job.root / "plain"
     names = read_files(plain_directory).keys()
     assert read_files(job.output_path).keys() == names | {f"state-{rank}.txt" for rank in range(4)}
     for name in names:
@@ -98,22 +97,19 @@ def assert_equivalent_to_plain_veros(job):
         compare(job.output_path / name, plain_directory / name)
 
 
-def test_acc_survives_both_takeovers_a_sudden_loss_and_a_total_loss(job):
-    first = gated.start_gated(job, 2, 2, *INTERVALS, "--takeover", "live", ACC)
-    status = gated.reclaim(job, gated.find_node(wait_for_rehearsal(job), 2))
-    wait_until(lambda: job.list_takeover_methods() == ["live"], "the record of the live takeover")
-    # Ranks that write no file are not copied during the hold: their shadows computed the state.
-    assert not job.read_events(history.Loaded)
+def test_acc_survives_two_takeovers_a_sudden_loss_and_a_total_loss(job, kernel_support):
+    first = gated.start_gated(job, 2, 2, *INTERVALS, ACC)
+    status = gated.reclaim(job, gated.find_node(gated.wait_for_commit(job, 1), 2))
     status = recover_from_loss(job, gated.find_node(gated.wait_for_commit(job, status.step), 0))
     stored_step = job.wait_for_status(lambda status: status.store_step > 11).store_step
 
     first.kill()
-    gated.start_gated(job, 2, 2, *INTERVALS, "--takeover", "copy", ACC)
+    gated.start_gated(job, 2, 2, *INTERVALS, ACC)
     gated.reclaim(job, gated.find_node(gated.wait_for_commit(job, stored_step), 0))
     gated.open_gate(job)
 
     assert job.finish()["relaunch_count"] == 0
-    assert job.list_takeover_methods() == ["live", "copy"]
+    assert len(job.list_takeover_methods()) == 2
     assert "Writing snapshot at 5.00 days" not in job.launcher.stdout
     files, _ = run_references(job, ACC)
     assert read_files(job.output_path) == files
@@ -121,23 +117,21 @@ def test_acc_survives_both_takeovers_a_sudden_loss_and_a_total_loss(job):
     assert_equivalent_to_plain_veros(job)
 
 
-def test_a_users_setup_continues_from_a_restart_file_and_survives_faults(job):
+def test_a_users_setup_continues_from_a_restart_file_and_survives_faults(job, kernel_support):
     run_plain_veros(job.directory / "spin-up", 3, BASIN)
     program = [BASIN, job.directory / "spin-up" / "basin_0003.restart.h5"]
-    gated.start_gated(job, 2, 2, *INTERVALS, "--takeover", "live", *program)
-    status = gated.reclaim(job, gated.find_node(wait_for_rehearsal(job), 0))
+    gated.start_gated(job, 2, 2, *INTERVALS, *program)
+    status = gated.reclaim(job, gated.find_node(gated.wait_for_commit(job, 1), 0))
 
-    status = gated.wait_for_commit(job, status.step)
-    (job.directory / "block").touch()
-    wait_until((job.directory / "blocked").exists, "rank 3 to stop")
-    (job.directory / "block").unlink()
+    job.wait_until(lambda: job.gates.arrivals, "the wait of rank 3")
     blocked_step = job.wait_for_status(lambda status: True).step
-    recover_from_loss(job, gated.find_node(status, 3))
+    gated.kill_and_recover(job, gated.find_node(status, 3))
+    job.gates.open_count = 1
     job.wait_for_status(lambda status: status.step > blocked_step + 2)
     gated.open_gate(job)
 
     summary = job.finish()
     assert (summary["rollback_count"], summary["relaunch_count"]) == (1, 0)
-    assert job.list_takeover_methods() == ["live"]
+    assert len(job.list_takeover_methods()) == 1
     assert (read_files(job.output_path), job.launcher.stdout) == run_references(job, *program)
     assert_equivalent_to_plain_veros(job)

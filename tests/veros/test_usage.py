@@ -26,7 +26,6 @@ EXPECTED_ERRORS = {
     "output directory": "inside.averages.nc' has an absolute path",
     "parent path": "'../outside.h5' is outside job.output_directory",
     "direct write": "created ['heat'] in own.nc directly",
-    "attribute": "UserSetup.visited cannot be saved in a checkpoint",
     "constant": "a step assigned UserSetup.table",
     "diagnostic": "removed or replaced an entry of state.diagnostics",
     "variable": "differ in the entries ['temp'] of state.variables",
@@ -65,8 +64,7 @@ def test_the_documented_code_runs_and_its_job_can_be_extended(job):
     assert "Writing snapshot" not in job.launcher.stdout
     paths = [job.store_path / name / "output" / "acc.snapshot.nc" for name in ("ocean", "job")]
     source, extended = (xarray.load_dataset(path, decode_timedelta=False) for path in paths)
-    settings = json.loads(source.attrs["setup_settings"]) | {"runlen": 10.5 * 86400}
-    assert extended.identical(source.assign_attrs(setup_settings=json.dumps(settings)))
+    assert extended.identical(source)
 
 
 def test_the_example_runs_under_mpiexec_and_keeps_an_earlier_runs_files(job):
@@ -96,38 +94,3 @@ def test_what_cannot_be_protected_is_refused(job):
     for name, expected in EXPECTED_ERRORS.items():
         assert expected in errors[name]
     assert not list(job.directory.glob("outside*"))
-
-
-ASSET_PROGRAM = """
-import os, pathlib, tideover
-from veros.tools import get_assets
-
-job = tideover.init()
-forcing = pathlib.Path(get_assets("basin", "assets.json")["forcing"]).read_text()
-job.run(lambda state, step: None, {}, 2)
-assert os.path.isdir("gate"), "the gate is closed"
-"""
-
-
-def test_an_edited_asset_stops_the_resume(job):
-    home = job.directory / "home"
-    asset = home / ".veros" / "assets" / "basin" / "forcing.txt"
-    asset.parent.mkdir(parents=True)
-    asset.write_text("1.0")
-    job.environment["HOME"] = str(home)
-    (job.directory / "assets.json").write_text('{"forcing": {"url": "file:///forcing.txt"}}')
-    (job.directory / "model.py").write_text(ASSET_PROGRAM)
-    arguments = ["--nodes", 1, "--ranks-per-node", 2, "--spares", 0, "model.py"]
-    job.start(*arguments)
-    assert job.launcher.wait() == 1
-    assert "the gate is closed" in job.launcher.stderr
-
-    (job.directory / "gate").mkdir()
-    asset.write_text("2.0")
-    job.start(*arguments)
-    assert job.launcher.wait() == 1
-    assert "forcing.txt" in job.launcher.stderr
-
-    asset.write_text("1.0")
-    job.start(*arguments)
-    assert job.launcher.wait() == 0, job.launcher.stderr

@@ -49,6 +49,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
         store_location: A directory, `s3://bucket/prefix` or the file server's URL.
         restart_from: The name of the job, in the same store, from which a new job starts.
         restart_step: The step of that job's checkpoint; None for its newest.
+        is_state_only: Import although that job's steps have changed more than `state` and files.
         output_umask: The umask of the published output; None leaves it as it is.
         seed: The job's `JobDescription.seed`, once the agent has joined it.
         imported_step: The step of the job's imported checkpoint, or 0. Set like `seed`.
@@ -82,6 +83,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     job_name: str
     restart_from: str | None = None
     restart_step: int | None = None
+    is_state_only: bool = False
     output_umask: int | None = None
     seed: str = ""
     imported_step: int = 0

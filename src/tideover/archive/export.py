@@ -1,4 +1,4 @@
-"""Exports a checkpoint as one file per rank, or as the restart files of a compiled model."""
+"""Exports a checkpoint as one file per rank, or as the files of a program without `job.run`."""
 
 import contextlib
 import shutil
@@ -6,8 +6,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-import numpy as np
-
+from tideover.archive.files import CheckpointFiles
 from tideover.archive.reader import CheckpointReader
 from tideover.archive.released.restart_files import extract_files, is_restart_section
 from tideover.archive.states import map_states
@@ -68,27 +67,44 @@ def export_checkpoint(
             )
 
 
+def export_files(
+    checkpoint: CheckpointReader, directory: Path, report_progress: Callable[[str], None]
+) -> None:
+    """Write what `output/` would hold if the job had finished at `checkpoint`."""
+    with _stage_files(directory) as staging_directory:
+        tree = CheckpointFiles(checkpoint).open_output()
+        if not tree.files:
+            raise ConfigurationError(
+                f"the job {checkpoint.job.name!r} has not called job.run, and has written no file "
+                f"by step {checkpoint.commit.step}"
+            )
+        for index, (name, file) in enumerate(tree.files.items()):
+            (path := staging_directory / name).parent.mkdir(parents=True, exist_ok=True)
+            with path.open("xb") as target:
+                target.writelines(tree.read_file(file))
+            report_progress(f"exported {index + 1} of {len(tree.files)} files")
+
+
 def export_restart_files(
     checkpoint: CheckpointReader,
     directory: Path,
     ranks: Sequence[int],
     report_progress: Callable[[str], None],
 ) -> None:
-    """Write each rank's restart files to a directory of its own, as `export_checkpoint` would."""
+    """Write each rank's restart files, of format 1 or 2, to a directory of its own."""
     with _stage_files(directory) as staging_directory:
         for index, rank in enumerate(ranks):
-            buffer = np.empty(checkpoint.read_entry(rank).byte_count, np.uint8).data
-            section = checkpoint.read_piece(rank, buffer).state
+            section = checkpoint.read_state(rank)
             root = staging_directory / _format_rank(checkpoint, rank)
             if is_restart_section(section):
                 extract_files(section, {"restart": root / "client", "run": root}, has_links=False)
-            del buffer, section
+            del section
             report_progress(f"exported {index + 1} of {len(ranks)} ranks")
         if not any(staging_directory.iterdir()):
             raise ConfigurationError(
                 f"no selected rank of the job {checkpoint.job.name!r} has a restart file at step "
-                f"{checkpoint.commit.step}. They are saved only with the client or "
-                "--restart-marker; `tideover checkpoint` saves a running job's next ones"
+                f"{checkpoint.commit.step}. Its release saved them only with the client or "
+                "--restart-marker"
             )
 
 

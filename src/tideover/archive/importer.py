@@ -1,160 +1,218 @@
-"""Copies another job's checkpoint into a new job, as that job's first commit.
+"""Turns another job's checkpoint into the files of a new job's first commit.
 
-Ordering: a group's output chunks and pieces are durable before its index, and every index before
-record 1. No node campaigns before record 1 exists. The copy of a group depends only on the source's
-checkpoint, so any number of processes may repeat any part of it.
+Without `job.run` they are the new job's run directory. With it they are in the import's directory,
+next to the ranks' states, until `tideover.job.importing` moves them. The source is only read, and
+every write is idempotent, so any process may repeat any part.
 """
 
-import random
-import threading
-from collections.abc import Callable
-from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
-from functools import partial
+import functools
+import os
+import stat
+from collections.abc import Callable, Iterator
 
-import numpy as np
-import xxhash
+import msgspec
 from msgspec.structs import replace
 
-from tideover.archive.chunk_import import copy_chunks
-from tideover.archive.leases import Leases
+from tideover.archive.files import CheckpointFiles
+from tideover.archive.indexes import RankImage
+from tideover.archive.initial_commit import upload_bytes
 from tideover.archive.reader import CheckpointReader
-from tideover.archive.released.chunks import THREAD_COUNT
-from tideover.archive.released.manifest import OutputSection
-from tideover.archive.released.piece import PieceLabel, encode_trailer
-from tideover.errors import CorruptDataError
-from tideover.protocol.identifiers import NO_BALLOT, BundleKey, format_epoch
-from tideover.protocol.records import Commit, JobDescription, Record
+from tideover.errors import ConfigurationError
+from tideover.filesystem.content.chunks import get_chunk_key, upload_chunk
+from tideover.filesystem.initial_tables import REMOVED_MODE, ChunkRange, InitialFile
+from tideover.filesystem.inputs.records import is_below
+from tideover.filesystem.manifest import PublishedFile
+from tideover.filesystem.publication.manifests import map_in_threads
+from tideover.filesystem.publication.output_tree import Part
+from tideover.filesystem.settings import IMPORT_DIRECTORY, FileServerSettings
+from tideover.image.records import SavedFile
+from tideover.job import records
 from tideover.store.base import Store
-from tideover.store.checkpoints import CheckpointStore, PieceEntry, compute_bundle_digest
-from tideover.store.commit_log import CommitLog
-from tideover.store.digests import compute_piece_digest
 
-MAX_RENEWAL_SECONDS = 2.0  # A renewal also shows `clean` that the job is running.
-STREAM_COUNT = 4
-# The new label can be longer than the one that it replaces in the buffer.
-MAX_LABEL_BYTES = 256
-
-
-class CancelledImportError(Exception):
-    """Another thread has failed or was interrupted."""
+MAX_LISTED_COUNT = 10
 
 
 class CheckpointImport:
-    """One process's part in an import.
+    """Reads `source` for the job that has `settings`.
 
-    Args:
-        lease_seconds: A group is taken over when its lease has not changed for this long. 0 is
-            for the only process that imports.
-        report_progress: Receives the number of groups that are complete.
-        check_interruption: Called often, in any thread. Its exception ends the import.
+    Raises:
+        ConfigurationError: From any method, if the import is refused.
     """
 
     def __init__(
-        self,
-        source: CheckpointReader,
-        store: Store,
-        job: JobDescription,
-        lease_seconds: float,
-        report_progress: Callable[[int], None],
-        check_interruption: Callable[[], None],
+        self, source: CheckpointReader, settings: FileServerSettings, *, is_state_only: bool
     ) -> None:
-        self._source = source
-        self._store = store
-        self._job = job
-        self._lease_seconds = lease_seconds
-        self._report_progress = report_progress
-        self._check_interruption = check_interruption
-        self._checkpoints = CheckpointStore(store, job.job_id)
-        # Below every coordinator's ids, and different for each checkpoint of a running source.
-        counter = xxhash.xxh3_64_intdigest(source.commit.checkpoint_id.encode()) >> 16
-        self._checkpoint_id = format_epoch((*NO_BALLOT, counter))
-        self._leases = Leases(store, self._checkpoint_id, lease_seconds, check_interruption)
-        self._is_cancelled = threading.Event()
-
-    def run(self) -> None:
-        """Return when the job has record 1, from this process or another."""
-        log, groups = CommitLog(self._store), range(self._job.group_count)
-        while log.read(1) is None:
-            bundles = self._checkpoints.list_bundles(self._checkpoint_id)
-            if pending := set(groups) - {group for _, group in bundles}:
-                self._report_progress(len(bundles))
-                free = self._leases.select_free_tasks(pending)
-                group = random.choice(free or list(pending))
-                is_copied = partial(self._checkpoints.has_bundle, (self._checkpoint_id, group))
-                if self._leases.acquire(group, is_copied, may_wait=not free):
-                    self._copy_group(group)
-            elif self._leases.acquire("commit", lambda: log.read(1) is not None):
-                log.append(Record(index=0, kind="job").with_commit(self._create_commit()))
-        self._leases.delete_all()
-
-    def _copy_group(self, group: int) -> None:
-        renewal_seconds = min(self._lease_seconds / 3, MAX_RENEWAL_SECONDS) or None
-        with ThreadPoolExecutor(STREAM_COUNT, "import") as executor:
-            futures = [
-                executor.submit(self._copy_piece, group, index)
-                for index in range(self._job.group_size)
-            ]
-            try:
-                while True:
-                    done, running = wait(futures, renewal_seconds, FIRST_EXCEPTION)
-                    entries = [future.result() for future in futures if future in done]
-                    if not running:
-                        break
-                    self._leases.renew(group)
-            except BaseException:
-                self._is_cancelled.set()
-                raise
-        self._checkpoints.write_index((self._checkpoint_id, group), entries)
-
-    def _copy_piece(self, group: int, index: int) -> PieceEntry:
-        self._check_cancellation()
-        rank = group * self._job.group_size + index
-        byte_count = self._source.read_entry(rank).byte_count
-        buffer = np.empty(byte_count + MAX_LABEL_BYTES, np.uint8).data
-        piece = self._source.read_piece(rank, buffer[:byte_count], self._check_cancellation)
-        copy_chunks(
-            self._source, self._store, OutputSection(piece.output), self._check_cancellation
+        self._source, self._settings, self._is_state_only = source, settings, is_state_only
+        self._files = CheckpointFiles(source)
+        old, new = (
+            (item.output_directory, *item.shared_directories)
+            for item in (self._files.settings, settings)
         )
-        # The new program's step 0 and inputs may differ from the source's, and are not compared.
-        label = PieceLabel(self._job.job_id, self._checkpoint_id, rank)
-        header = replace(piece.header, label=label, first_step=None, files=b"", searches=())
-        header = replace(header, environment=b"")
-        trailer = encode_trailer(header)
-        size = piece.trailer_offset + len(trailer)
-        data = buffer[:size]
-        data[piece.trailer_offset :] = trailer
-        digest = compute_piece_digest(data)
-        self._checkpoints.upload_piece(
-            (self._checkpoint_id, group), index, data, digest, self._check_cancellation
+        if len(old) > len(new):
+            raise ConfigurationError(
+                f"that job has {len(old) - 2} of --job-directory, so this one needs as many"
+            )
+        self._roots = sorted(zip(old, new, strict=False), key=lambda pair: -len(pair[0]))
+
+    def check_source(self, group_count: int) -> None:
+        """Raise the refusals that the first `group_count` groups give."""
+        for file in self._files.list_files():
+            if stat.S_ISDIR(file.mode) and file.host_path not in (None, file.path):
+                raise ConfigurationError(
+                    f"that job has renamed an input directory to {os.fsdecode(file.path)}, which "
+                    "an import cannot repeat"
+                )
+        for group in range(group_count if self._source.has_state else 0):
+            for _ in self._iterate_ranks(group):
+                pass
+
+    def copy_checkpoint(self, store: Store, consume: Callable[[int], None]) -> list[InitialFile]:
+        """Make all bytes durable in `store`. `consume` is called often, and may raise."""
+        import_directory, source = os.fsencode(IMPORT_DIRECTORY), self._source
+
+        def create_file(name: str, data: bytes | memoryview) -> InitialFile:
+            path = os.path.join(import_directory, os.fsencode(name))
+            return InitialFile(path, stat.S_IFREG | 0o644, 0, upload_bytes(store, data, consume))
+
+        removed_paths = list(filter(None, map(self._map_path, self._files.list_removed_paths())))
+        if not source.has_state:
+            removals = [InitialFile(path, REMOVED_MODE, 0) for path in removed_paths]
+            return [*self._copy_files(store, consume, self._map_path), *removals]
+        files = []
+        for group in range(source.job.description.group_count):
+            for rank, image in self._iterate_ranks(group):
+                consume(0)
+                state, record = image.get_state(), image.index.record
+                open_files = [
+                    replace(file, path=self._map_path(file.path) or file.path)
+                    for file in record.open_files
+                ]
+                record = replace(record, identities=state.identities, open_files=open_files)
+                contents = {
+                    records.STATE_NAME: image.read_value(state),
+                    records.RECORD_NAME: memoryview(msgspec.msgpack.encode(record)),
+                }
+                if image.index.scratch:
+                    contents[records.SCRATCH_NAME] = image.read_value(image.index.scratch)
+                files += [
+                    create_file(key.format(rank=rank), item) for key, item in contents.items()
+                ]
+        names = {f"root-{index}": new for index, (_, new) in enumerate(self._roots)}
+        description = records.ImportDescription(source.commit.step, names, removed_paths)
+        files.append(create_file(records.DESCRIPTION_NAME, msgspec.msgpack.encode(description)))
+        stage_path = functools.partial(self._map_path, is_staged=True)
+        return [*files, *self._copy_files(store, consume, stage_path)]
+
+    def describe_result(self) -> str:
+        """Say what carries over."""
+        paths = [
+            self._map_path(file.path)
+            for file in self._files.list_files()
+            if not stat.S_ISDIR(file.mode) and b"/__pycache__/" not in file.path
+        ]
+        items = f"its {len(paths)} file(s)"
+        if self._source.has_state:
+            items = f"state, the step, the global generators, {items} and the open files' offsets"
+            text = f"at job.run, {items} carry over. Other variables and native memory do not"
+        else:
+            text = f"{items} carry over, and the program starts anew"
+        if hidden_paths := [os.fsdecode(path) for path in paths if os.path.lexists(path)]:
+            text += f". The source's version hides this machine's {_format_names(hidden_paths)}"
+        return text
+
+    def _iterate_ranks(self, group: int) -> Iterator[tuple[int, RankImage]]:
+        """Yield each rank that can be imported. The group's files are checked after the last."""
+        start_time_ns, image = 0, None
+        for rank in self._source.list_ranks(group):
+            image = self._source.open_image(rank)
+            image.get_state()
+            record = image.index.record
+            if record.obstacle:
+                raise ConfigurationError(f"rank {rank} cannot be imported: {record.obstacle}")
+            if record.changed_names:
+                self._refuse(
+                    f"the steps of rank {rank} have changed variables outside the state: "
+                    f"{_format_names(record.changed_names)}. Put them in the state"
+                )
+            start_time_ns = max(start_time_ns, record.start_time_ns)
+            yield rank, image
+        paths = [
+            os.fsdecode(path) or "an unlinked file"
+            for path in self._files.list_private_files(group, start_time_ns)
+            if not self._is_cache(path)
+        ]
+        for path, index in image.image.links if image else ():
+            file = image.image.files[index] if image else None
+            is_candidate = isinstance(file, SavedFile) and stat.S_ISREG(file.mode)
+            times_ns = file.times_ns if isinstance(file, SavedFile) and is_candidate else None
+            if path.startswith(b"/dev/shm/") and times_ns and times_ns[1] > start_time_ns:
+                paths.append(os.fsdecode(path))
+        if paths:
+            self._refuse(
+                f"its steps have left temporary files: {_format_names(sorted(paths))}. Write them "
+                "to the output directory"
+            )
+
+    def _is_cache(self, path: bytes) -> bool:
+        is_in_home = path.startswith(os.fsencode(f"{self._settings.home_directory}/."))
+        temporary_directories = [
+            os.fsencode(item)
+            for item in self._settings.private_directories
+            if item.startswith(f"{self._settings.home_directory}/.")
+        ]
+        return b"/__pycache__/" in path or (
+            is_in_home and not is_below(path, temporary_directories)
         )
-        return PieceEntry(size, digest)
 
-    def _create_commit(self) -> Commit:
-        keys = [(self._checkpoint_id, group) for group in range(self._job.group_count)]
-        with ThreadPoolExecutor(THREAD_COUNT, "import") as executor:
-            indexes = list(executor.map(self._read_index, keys))
-        group_bytes = tuple(sum(entry.byte_count for entry in entries) for entries in indexes)
-        return Commit(
-            checkpoint_id=self._checkpoint_id,
-            step=self._source.commit.step,
-            level="store",
-            is_final=False,
-            digests=tuple(map(compute_bundle_digest, keys, indexes)),
-            holders=((),) * len(keys),
-            largest_group_bytes=max(group_bytes),
-            group_bytes=group_bytes,
-        )
+    def _refuse(self, reason: str) -> None:
+        if not self._is_state_only:
+            raise ConfigurationError(f"{reason}, or pass --state-only to go on without them")
 
-    def _read_index(self, key: BundleKey) -> list[PieceEntry]:
-        """No digest covers an index yet, so two reads must agree."""
+    def _map_path(self, path: bytes, *, is_staged: bool = False) -> bytes:
+        """Return the new job's path for one of the source's, or b"" outside its directories."""
+        for index, (old, new) in enumerate(self._roots):
+            if is_below(path, [prefix := os.fsencode(old)]):
+                root = f"{IMPORT_DIRECTORY}/root-{index}" if is_staged else new
+                return os.fsencode(root) + path.removeprefix(prefix)
+        return b""
 
-        def compare_entries(entries: list[PieceEntry]) -> None:
-            if entries != self._checkpoints.read_index(key):
-                raise CorruptDataError("a second read differs")
+    def _copy_files(
+        self, store: Store, consume: Callable[[int], None], map_path: Callable[[bytes], bytes]
+    ) -> list[InitialFile]:
+        contents, digests = self._files.open_contents(), set[bytes]()
+        first_paths: dict[int, bytes] = {}
 
-        return self._checkpoints.read_index(key, compare_entries)
+        def convert_part(part: Part) -> Iterator[ChunkRange]:
+            if part.input_path:  # The job has changed only a part of an input.
+                yield from upload_bytes(store, contents.read_part(part), consume)
+            else:
+                digests.add(part.digest)
+                yield ChunkRange(part.size, part.digest, part.offset)
 
-    def _check_cancellation(self, byte_count: int = 0) -> None:
-        self._check_interruption()
-        if self._is_cancelled.is_set():
-            raise CancelledImportError
+        def convert_file(file: PublishedFile, path: bytes) -> InitialFile:
+            if first_paths.setdefault(file.inode, path) != path:
+                return InitialFile(path, file.mode, 0, first_path=first_paths[file.inode])
+            parts = contents.describe_file(file).parts if stat.S_ISREG(file.mode) else []
+            ranges = tuple(item for part in parts for item in convert_part(part))
+            link_target = self._map_path(file.link_target) or file.link_target
+            return InitialFile(path, file.mode, file.mtime_ns, ranges, link_target)
+
+        def copy_chunk(digest: bytes) -> None:
+            consume(0)
+            if store.get_size(key := get_chunk_key(digest)) is None:
+                upload_chunk(store, digest, self._files.read_chunk(digest), consume)
+            else:
+                store.sync_keys([key])
+
+        files = [
+            convert_file(file, path)
+            for file in self._files.list_files()
+            # A cached module would be used if the changed program had its time and size.
+            if (path := map_path(file.path)) and b"__pycache__" not in path.split(b"/")
+        ]
+        map_in_threads(copy_chunk, digests - {b""})
+        return files
+
+
+def _format_names(names: list[str]) -> str:
+    return ", ".join(names[:MAX_LISTED_COUNT]) + " and more" * (len(names) > MAX_LISTED_COUNT)

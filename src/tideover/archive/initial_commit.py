@@ -11,6 +11,7 @@ import msgspec
 
 from tideover.checkpoint.piece import PieceLabel, PieceWriter, compute_piece_bound
 from tideover.filesystem.content.chunks import compute_digest, upload_chunk
+from tideover.filesystem.content.piece import NEW_INPUT_SCOPE
 from tideover.filesystem.initial_tables import ChunkRange, InitialFile, InitialTables
 from tideover.filesystem.inputs.registry import InputRegistry
 from tideover.filesystem.publication.manifests import map_in_threads
@@ -63,7 +64,8 @@ def write_initial_commit(
         input_paths: Those of `--input`.
         partial_lines: By rank, standard output that has no line end yet.
     """
-    InputRegistry(store, settings, input_scope, _ignore_bytes).create_index(input_paths)
+    if input_scope != NEW_INPUT_SCOPE:
+        InputRegistry(store, settings, input_scope, _ignore_bytes).create_index(input_paths)
     tables, checkpoints = InitialTables(settings, files), CheckpointStore(store, job.job_id)
 
     def write_bundle(group: int) -> list[PieceEntry]:

@@ -69,7 +69,7 @@ def load_checkpoint(
         return {key: entries[key] for key in selected_keys if key in entries}
 
     def read_states(checkpoint: CheckpointReader) -> Checkpoint:
-        if selected_keys is None:
+        if selected_keys is None and checkpoint.has_state:
             _check_memory(checkpoint, selected_ranks)
         states = dict(map_states(checkpoint, selected_ranks, select_keys))
         return Checkpoint(checkpoint.commit.step, stored_job.rank_count, states)
@@ -84,10 +84,10 @@ def load_checkpoint(
 
 
 def _check_memory(checkpoint: CheckpointReader, ranks: list[int]) -> None:
-    byte_count = sum(checkpoint.read_entry(rank).byte_count for rank in ranks)
+    byte_count = sum(checkpoint.get_piece_size(rank) for rank in ranks)
     available_bytes = psutil.virtual_memory().available
     if byte_count > available_bytes:
         raise ConfigurationError(
-            f"the {len(ranks)} selected ranks have {format_size(byte_count)} of state, but only "
-            f"{format_size(available_bytes)} of memory is available; pass fewer ranks, or keys"
+            f"the {len(ranks)} selected ranks have {format_size(byte_count)} of memory, but only "
+            f"{format_size(available_bytes)} is available; pass fewer ranks, or keys"
         )

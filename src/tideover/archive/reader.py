@@ -1,19 +1,21 @@
 """Reads the verified pieces of a store checkpoint. It never writes to the job."""
 
+import functools
+import threading
 from collections.abc import Callable
 from typing import TypeVar
 
-from tideover.archive.released.piece import PieceLabel, PieceReader
+import numpy as np
+
+from tideover.archive.indexes import RankImage
+from tideover.archive.released import piece as released
+from tideover.archive.released.jobs import is_released_checkpoint
+from tideover.checkpoint.piece import PieceLabel, PieceReader
 from tideover.errors import ConfigurationError, CorruptDataError, TideoverError
-from tideover.protocol.records import (
-    EXECUTABLE_KEY,
-    SANDBOX_KEY,
-    Commit,
-    EarlierCommit,
-    JobDescription,
-)
+from tideover.image.records import Image, decode_image
+from tideover.protocol.records import EXECUTABLE_KEY, Commit, EarlierCommit, JobDescription
 from tideover.store.base import RejectedRequestError, Store
-from tideover.store.checkpoints import CheckpointStore, Pace, PieceEntry, compute_bundle_digest
+from tideover.store.checkpoints import CheckpointStore, PieceEntry, compute_bundle_digest
 from tideover.store.commit_log import CommitLog
 from tideover.store.directory import MissingRootError
 from tideover.store.location import open_store
@@ -46,16 +48,30 @@ class StoredJob:
             raise ConfigurationError(f"cannot open the job {name!r}: {error}") from error
         if description is None:
             raise ConfigurationError(f"the store {location} holds no job named {name!r}")
-        self.is_executable = EXECUTABLE_KEY in description.identity
-        self.is_readable = SANDBOX_KEY not in description.identity
         self.description: JobDescription = description
         self.rank_count = description.group_count * description.group_size
 
     def list_existing_commits(self) -> list[Commit]:
-        """Return the store commits that `tideover clean` has left, highest step first."""
+        """Return the readable commits that `tideover clean` has left, highest step first."""
         checkpoints = CheckpointStore(self.store, self.description.job_id)
-        commits = map(self._read_commit, self.list_retained_commits())
+        commits = self._list_readable_commits()
         return [item for item in commits if checkpoints.list_bundles(item.checkpoint_id)]
+
+    def _list_readable_commits(self) -> list[Commit]:
+        """Return those at a step boundary, and without `job.run` the one after the ranks' exit."""
+        tail = self._log.read_tail()
+        commits = list(
+            filter(self._has_ranks, map(self._read_commit, self.list_retained_commits()))
+        )
+        newer_commits = filter(self._has_ranks, tail.commits if tail else ())
+        if all(item.stage == "collectives" for item in (*commits, *newer_commits)):
+            return [item for item in commits if item.is_final or item.is_boundary]
+        return [item for item in commits if item.is_boundary and item.stage in ("steps", "return")]
+
+    def _has_ranks(self, commit: Commit) -> bool:
+        """The first commit of an import or an upgrade has only files."""
+        is_released = is_released_checkpoint(self.description, commit.checkpoint_id)
+        return is_released or commit.cut_number > 0
 
     def list_retained_commits(self) -> list[Commit | EarlierCommit]:
         """Return the store commits that the job has not deleted, highest step first."""
@@ -65,6 +81,9 @@ class StoredJob:
             *(commit for commit in tail.commits if commit.level == "store"),
             *tail.earlier,
         ]
+        source = self.description.upgrade and self.description.upgrade.source
+        if source and all(item.checkpoint_id != source.checkpoint_id for item in commits):
+            commits.append(source)
         return sorted(commits, key=lambda commit: -commit.step)
 
     def _read_commit(self, item: Commit | EarlierCommit) -> Commit:
@@ -78,20 +97,15 @@ class StoredJob:
 
     def open_checkpoint(self, step: int | None = None) -> "CheckpointReader":
         """Return the store checkpoint of `step`, or else the newest."""
-        if not self.is_readable:
-            raise ConfigurationError(
-                f"the job {self.name!r} ran with --sandbox, so its checkpoints can only resume it: "
-                "they cannot be exported, loaded or passed to --restart-from"
-            )
-        commits = self.list_retained_commits()
+        commits = self._list_readable_commits()
         if not commits:
             raise ConfigurationError(
-                f"the job {self.name!r} has no checkpoint in the store; if it is running, "
-                "`tideover checkpoint` saves one"
+                f"the job {self.name!r} has no checkpoint in the store that is at a step boundary; "
+                "if it is running, `tideover checkpoint` saves one"
             )
         for commit in commits:
             if step in (None, commit.step):
-                return CheckpointReader(self, self._read_commit(commit))
+                return CheckpointReader(self, commit)
         *lower_steps, highest_step = map(str, sorted({commit.step for commit in commits}))
         steps = " and ".join(filter(None, [", ".join(lower_steps), highest_step]))
         raise ConfigurationError(
@@ -112,50 +126,99 @@ class StoredJob:
 
 
 class CheckpointReader:
-    """One store checkpoint. Methods block and are thread-safe."""
+    """One store checkpoint. Methods block and are thread-safe.
+
+    Attributes:
+        is_released: It has format 1 or 2.
+        has_state: It has the state of `job.run`.
+    """
 
     def __init__(self, job: StoredJob, commit: Commit) -> None:
         self.job = job
         self.commit = commit
-        self._checkpoints = CheckpointStore(job.store, job.description.job_id)
-        self._indexes: dict[int, list[PieceEntry]] = {}
+        description = job.description
+        self._checkpoints = CheckpointStore(job.store, description.job_id)
+        self.read_entries = functools.cache(self._read_entries)
+        self._open_group, self._lock = functools.lru_cache(1)(self._read_group), threading.Lock()
+        self.is_released = is_released_checkpoint(description, commit.checkpoint_id)
+        if self.is_released:
+            identity = description.upgrade.identity if description.upgrade else description.identity
+            self.has_state = EXECUTABLE_KEY not in identity
+        else:
+            self.has_state = commit.stage in ("steps", "return")
 
-    def read_entry(self, rank: int) -> PieceEntry:
-        """Return a piece's size and digest, verified against the commit record."""
+    def list_ranks(self, group: int) -> range:
+        """Return the ranks of `group`."""
+        size = self.job.description.group_size
+        return range(self.job.rank_count)[group * size : (group + 1) * size]
+
+    def get_piece_size(self, rank: int) -> int:
+        """Return the bytes of a rank's piece."""
         group, index = divmod(rank, self.job.description.group_size)
-        if group not in self._indexes:
-            key = (self.commit.checkpoint_id, group)
+        return self.read_entries(group)[index].byte_count
 
-            def verify_entries(entries: list[PieceEntry]) -> None:
-                if compute_bundle_digest(key, entries) != self.commit.digests[group]:
-                    raise CorruptDataError(
-                        f"the index of group {group} does not match the commit record's digest"
-                    )
-
-            try:
-                self._indexes[group] = self._checkpoints.read_index(key, verify_entries)
-            except CorruptDataError as error:
-                raise self._explain_error(error) from error
-        return self._indexes[group][index]
-
-    def read_piece(
-        self, rank: int, buffer: memoryview, pace: Pace = lambda byte_count: None
-    ) -> PieceReader:
-        """Return a rank's verified piece in `buffer`, which has the size from `read_entry`."""
-        entry, checkpoint_id = self.read_entry(rank), self.commit.checkpoint_id
-        group, index = divmod(rank, self.job.description.group_size)
+    def download_piece(self, group: int, index: int) -> memoryview:
+        """Return a piece that is verified against the commit record."""
+        entry, key = self.read_entries(group)[index], (self.commit.checkpoint_id, group)
+        buffer = np.empty(entry.byte_count, np.uint8).data
         try:
-            self._checkpoints.download_piece(
-                (checkpoint_id, group), index, buffer, entry.digest, pace
-            )
-            piece = PieceReader(
-                buffer, PieceLabel(self.job.description.job_id, checkpoint_id, rank)
-            )
-            if piece.header.step != self.commit.step:
-                raise CorruptDataError(f"the piece of rank {rank} has step {piece.header.step}")
+            self._checkpoints.download_piece(key, index, buffer, entry.digest, lambda _: None)
         except CorruptDataError as error:
             raise self._explain_error(error) from error
+        return buffer
+
+    def read_state(self, rank: int) -> memoryview:
+        """Return a rank's encoded state, or in formats 1 and 2 a compiled model's section."""
+        if not self.is_released:
+            image = self.open_image(rank)
+            return image.read_value(image.get_state())
+        description = self.job.description
+        label = released.PieceLabel(description.job_id, self.commit.checkpoint_id, rank)
+        piece = released.PieceReader(
+            self.download_piece(*divmod(rank, description.group_size)), label
+        )
+        self._check_step(piece.header.step)
+        return piece.state
+
+    def open_image(self, rank: int) -> RankImage:
+        """Return a rank of a checkpoint in format 3 that `has_state`."""
+        group = rank // self.job.description.group_size
+        with self._lock:
+            first_piece, image = self._open_group(group)
+
+        def read_pages(index: int) -> memoryview:
+            return (self._open_piece(group, index) if index else first_piece).sections["pages"]
+
+        return RankImage(image, rank, read_pages)
+
+    def _read_group(self, group: int) -> tuple[PieceReader, Image]:
+        piece = self._open_piece(group, 0)
+        return piece, decode_image(piece.sections["image"])
+
+    def _open_piece(self, group: int, index: int) -> PieceReader:
+        label = PieceLabel(self.job.description.job_id, self.commit.checkpoint_id, group, index)
+        piece = PieceReader(self.download_piece(group, index), label)
+        self._check_step(piece.step)
         return piece
+
+    def _check_step(self, step: int) -> None:
+        if step != self.commit.step:
+            raise self._explain_error(CorruptDataError(f"a piece has step {step}"))
+
+    def _read_entries(self, group: int) -> list[PieceEntry]:
+        """Return the pieces' sizes and digests, verified against the commit record."""
+        key = (self.commit.checkpoint_id, group)
+
+        def verify_entries(entries: list[PieceEntry]) -> None:
+            if compute_bundle_digest(key, entries) != self.commit.digests[group]:
+                raise CorruptDataError(
+                    f"the index of group {group} does not match the commit record's digest"
+                )
+
+        try:
+            return self._checkpoints.read_index(key, verify_entries)
+        except CorruptDataError as error:
+            raise self._explain_error(error) from error
 
     def _explain_error(self, error: CorruptDataError) -> TideoverError:
         subject = f"the checkpoint of step {self.commit.step} of the job {self.job.name!r}"

@@ -3,10 +3,8 @@
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from queue import LifoQueue
 from typing import Any, TypeVar
 
-import numpy as np
 import psutil
 
 from tideover.archive.reader import CheckpointReader, StoredJob
@@ -38,36 +36,25 @@ def map_states(
     checkpoint: CheckpointReader, ranks: Sequence[int], convert: Callable[[Any], Result]
 ) -> Generator[tuple[int, Result], None, None]:
     """Yield each rank and `convert` of its state, in order. `convert` runs in other threads."""
-    if checkpoint.job.is_executable:
+    if not checkpoint.has_state:
         raise ConfigurationError(
-            f"the job {checkpoint.job.name!r} ran with --exec, so its checkpoints hold no arrays; "
-            "`tideover export` without --key writes its restart files"
+            f"the job {checkpoint.job.name!r} has not called job.run, so its checkpoints name no "
+            "arrays; `tideover export` without --key writes its files"
         )
 
-    def read_rank(rank: int, byte_count: int) -> tuple[int, Result]:
-        buffer = free_buffers.get()
-        if len(buffer) < byte_count:
-            del buffer
-            buffer = np.empty(byte_count, np.uint8).data
-        try:
-            return rank, convert(read_state(checkpoint.read_piece(rank, buffer[:byte_count]).state))
-        finally:
-            free_buffers.put(buffer)
+    def read_rank(rank: int) -> tuple[int, Result]:
+        return rank, convert(read_state(checkpoint.read_state(rank)))
 
-    # A reused buffer takes no page faults.
-    free_buffers = LifoQueue[memoryview]()
-    for _ in range(STREAM_COUNT):
-        free_buffers.put(memoryview(b""))
     budget_bytes = READ_AHEAD_MEMORY_SHARE * psutil.virtual_memory().available
     pending: deque[tuple[Future[tuple[int, Result]], int]] = deque()
     with ThreadPoolExecutor(STREAM_COUNT, "read") as executor:
         for rank in ranks:
-            byte_count = checkpoint.read_entry(rank).byte_count
+            byte_count = checkpoint.get_piece_size(rank)
             while pending and (
                 len(pending) >= STREAM_COUNT
-                or 2 * (byte_count + sum(size for _, size in pending)) > budget_bytes
+                or 3 * (byte_count + sum(size for _, size in pending)) > budget_bytes
             ):
                 yield pending.popleft()[0].result()
-            pending.append((executor.submit(read_rank, rank, byte_count), byte_count))
+            pending.append((executor.submit(read_rank, rank), byte_count))
         while pending:
             yield pending.popleft()[0].result()

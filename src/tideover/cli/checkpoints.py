@@ -25,8 +25,9 @@ def list_checkpoints(
     stored_job = StoredJob(store, job_name, load_token(token_file))
     byte_counts = {
         commit.step: sum(commit.group_bytes) or commit.largest_group_bytes * len(commit.digests)
-        for commit in stored_job.list_existing_commits()
+        for commit in stored_job.list_existing_commits()[::-1]
     }
+    byte_counts = dict(reversed(byte_counts.items()))
     if is_json:
         items = [{"step": step, "byte_count": count} for step, count in byte_counts.items()]
         print(json.dumps(items, indent=2))
@@ -36,6 +37,6 @@ def list_checkpoints(
             for step, count in byte_counts.items()
         ]
         rows.insert(0, ("STEP", "SIZE", "START A NEW JOB WITH"))
-        print(format_table([row if stored_job.is_readable else row[:2] for row in rows]))
+        print(format_table(rows))
     else:
         print(f"the job {job_name!r} has no checkpoint in the store")

@@ -76,9 +76,14 @@ def export_job(
 ) -> None:
     """Write the arrays of a store checkpoint as one NetCDF-4 file per rank.
 
-    For --exec with the client or markers, write the restart files to one directory per rank.
+    For a program without job.run, write the files that it had created or changed.
     """
-    from tideover.archive.export import FileWriter, export_checkpoint, export_restart_files
+    from tideover.archive.export import (
+        FileWriter,
+        export_checkpoint,
+        export_files,
+        export_restart_files,
+    )
     from tideover.archive.netcdf import write_netcdf
     from tideover.archive.npz import write_npz
     from tideover.archive.reader import StoredJob
@@ -103,12 +108,18 @@ def export_job(
 
     def write_files(checkpoint: "CheckpointReader") -> Path:
         directory = output or Path(f"{job_name}-step-{checkpoint.commit.step}")
-        if stored_job.is_executable and not key:
-            export_restart_files(checkpoint, directory, ranks, report_progress)
-        else:
+        if checkpoint.has_state or key:
             export_checkpoint(
                 checkpoint, directory, ranks, key or [], *formats[file_format], report_progress
             )
+        elif checkpoint.is_released:
+            export_restart_files(checkpoint, directory, ranks, report_progress)
+        elif rank:
+            raise ConfigurationError(
+                f"the ranks of the job {job_name!r} share their files; omit --rank"
+            )
+        else:
+            export_files(checkpoint, directory, report_progress)
         return directory
 
     print(stored_job.read_checkpoint(step, write_files))

@@ -105,6 +105,8 @@ def create_node_settings(
         if store.is_relative_to(directory) and STORE_NAME not in store.relative_to(directory).parts:
             raise ConfigurationError(f"--store {options.store} must not be inside --input {path}")
     restart_from, restart_step = _parse_origin(options.restart_from)
+    if options.is_state_only and restart_from is None:
+        raise ConfigurationError("--state-only needs --restart-from")
     settings = NodeSettings(
         program=program,
         input_files=tuple(str(path.absolute()) for path in options.input_files or ()),
@@ -115,6 +117,7 @@ def create_node_settings(
         job_name=get_default_job_name(program) if options.job is None else options.job,
         restart_from=restart_from,
         restart_step=restart_step,
+        is_state_only=options.is_state_only,
         output_umask=_read_output_umask(options),
         token=token,
         node_id="",

@@ -199,6 +199,13 @@ class JobOptions:
             help="Start from a store checkpoint of this other job, by default its newest.",
         ),
     ] = None
+    is_state_only: Annotated[
+        bool,
+        typer.Option(
+            "--state-only",
+            help="With --restart-from, omit other variables and temporary files of the source.",
+        ),
+    ] = False
     is_fresh: Annotated[
         bool, typer.Option("--fresh", help="Discard the job's state and output first.")
     ] = False

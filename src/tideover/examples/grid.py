@@ -110,6 +110,7 @@ class HaloExchange:
             )
             self._sends.append((edge, np.zeros(edge.shape), rank, axis))
             self._receives.append((halo, np.zeros(halo.shape), rank, axis))
+        self.buffers = [item[1] for item in (*self._sends, *self._receives)]
 
     def start_exchange(self) -> list[Any]:
         """Post the messages and return their requests, which `finish_exchange` takes."""

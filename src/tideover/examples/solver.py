@@ -31,7 +31,6 @@ def main(arguments: Sequence[str] | None = None) -> None:
     comm = job.comm
     block = driver.create_rank_block(job, parser, options)
 
-    # Each step overwrites this scratch memory before it reads it, so it is not state.
     residual, direction, product = (block.create_field() for _ in range(3))
     residual_exchange = HaloExchange(comm, block, residual)
     direction_exchange = HaloExchange(comm, block, direction)
@@ -71,7 +70,10 @@ def main(arguments: Sequence[str] | None = None) -> None:
             total = kernels.combine_fields(residual, 1.0, product, -alpha, scale)
             squared_norm = reduce_dot_product(total, scale)
 
-    state = {"field": block.create_field(), "checksum": options.seed}
+    # --restart-from needs all that steps change in the state. A checkpoint has it in any case.
+    scratch = [residual, direction, product, local_sum, global_sum]
+    scratch += [*residual_exchange.buffers, *direction_exchange.buffers]
+    state = {"field": block.create_field(), "checksum": options.seed, "scratch": scratch}
     driver.run_model(job, options, block, advance_model, state)
 
 

@@ -20,7 +20,6 @@ def main(arguments: Sequence[str] | None = None) -> None:
     block = driver.create_rank_block(job, parser, options)
     seed = np.uint64(options.seed)
 
-    # Constants and scratch memory are not state: --restart-from creates them in set-up.
     levels = [job.create_array(block.field_shape) for _ in range(2)]
     exchanges = [HaloExchange(job.comm, block, level) for level in levels]
     depths = np.full(block.shape[:2], block.shape[2], np.int64)
@@ -45,7 +44,9 @@ def main(arguments: Sequence[str] | None = None) -> None:
         exchange.finish_exchange(requests)
         state["field"] = target
 
-    state = {"field": levels[0], "checksum": options.seed}
+    # --restart-from needs all that steps change in the state, except what they discard.
+    scratch = [buffer for exchange in exchanges for buffer in exchange.buffers]
+    state = {"field": levels[0], "checksum": options.seed, "scratch": scratch}
     driver.run_model(job, options, block, advance_model, state)
 
 

@@ -13,7 +13,7 @@ import msgspec
 from tideover.errors import CorruptDataError, ProgramError
 from tideover.filesystem import agent_messages as messages
 from tideover.filesystem.content.chunk_pool import ChunkPool
-from tideover.filesystem.content.piece import Snapshot, read_piece
+from tideover.filesystem.content.piece import NEW_INPUT_SCOPE, Snapshot, read_piece
 from tideover.filesystem.content.store import ContentStore
 from tideover.filesystem.inputs.view import HostView
 from tideover.filesystem.references import FileReference
@@ -152,7 +152,9 @@ class AgentLink:
             else:
                 piece = read_piece(self._map_buffer(message.byte_count), message.label)
                 manifest = piece.manifest
-                self.host.load(manifest.input_scope, piece.input_records)
+                if (scope := manifest.input_scope) == NEW_INPUT_SCOPE:
+                    scope = int(await self._call_agent(messages.StartInputs()))
+                self.host.load(scope, piece.input_records)
                 self.contents.load(bytes(piece.chunks[digest]) for digest in manifest.contents)
                 for digest, data in piece.chunks.items():
                     self._pool.restore(digest, data)

@@ -2,6 +2,7 @@
 
 import msgspec
 
+OUTPUT_DIRECTORY = "/tideover/output"
 # Shared by all groups and never published. An initial commit has the data to import in it.
 IMPORT_DIRECTORY = "/tideover/import"
 OUTPUT_DIRECTORY = "/tideover/output"

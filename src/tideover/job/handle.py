@@ -15,6 +15,7 @@ import numpy as np
 from tideover.errors import ProgramError
 from tideover.job.boundaries import Boundaries
 from tideover.job.discards import Discards
+from tideover.job.failures import install_failure_handlers, stop_job
 from tideover.job.importing import Import, read_description
 from tideover.job.steps import StepCounter, is_protected
 from tideover.job.variables import shares_memory
@@ -43,7 +44,7 @@ class Job:
     def __init__(self, comm: Any, output_directory: Path) -> None:
         self.comm = comm
         self.output_directory = output_directory
-        self._is_protected = is_protected()
+        self._is_protected, self._pid = is_protected() and _is_first_process(), os.getpid()
         self._description = read_description() if self._is_protected else None
         self.first_step = self._description.step if self._description else 0
         self._discards = Discards()
@@ -99,7 +100,7 @@ class Job:
         boundaries = self._begin_steps(advance, state, step_count, until)
         step = self.first_step
         while is_before_end := (step_count is None or step < step_count):
-            if boundaries:
+            if boundaries and step > self.first_step:
                 boundaries.mark_step(Stage.STEPS, step)
             if until is not None:
                 if boundaries and step < self.first_step + CHECKED_UNTIL_COUNT:
@@ -110,6 +111,10 @@ class Job:
             self._running_step = step
             try:
                 _check_step_result(advance(state, step), state)
+            except SystemExit as error:
+                if self._is_protected and os.getpid() == self._pid:
+                    stop_job(f"the program called sys.exit({error.code!r}) in a step")
+                raise
             finally:
                 self._running_step = None
             self._discards.end_step(functools.partial(shares_memory, state))
@@ -133,12 +138,10 @@ class Job:
             StepCounter().set_step_count(min(count, sys.maxsize))
         return boundaries
 
-    def _check_import(self, pid: int) -> None:
-        """Runs at the exit. An exception there would not change the exit code."""
-        if not self._has_run and os.getpid() == pid and not hasattr(sys, "last_value"):
-            message = "the source of --restart-from has called job.run, but this program has not"
-            print(f"tideover: {message}", file=sys.stderr, flush=True)
-            os._exit(1)
+    def _check_import(self) -> None:
+        """Runs at the exit."""
+        if not self._has_run and os.getpid() == self._pid:
+            stop_job("the source of --restart-from has called job.run, but this program has not")
 
 
 def _check_step_result(result: object, state: object) -> None:
@@ -164,10 +167,11 @@ def init() -> Job:
     output_directory = Path(os.environ.get("TIDEOVER_OUTPUT_DIRECTORY", "output")).absolute()
     output_directory.mkdir(parents=True, exist_ok=True)
     job = Job(_import_mpi().COMM_WORLD, output_directory)
-    if job._is_protected and _is_first_process():
-        StepCounter().set_step(Stage.SETUP, 0)
+    if job._is_protected:
+        install_failure_handlers()
+        StepCounter().set_step(Stage.SETUP, job.first_step)
         if job._description:
-            atexit.register(job._check_import, os.getpid())
+            atexit.register(job._check_import)
     return job
 
 

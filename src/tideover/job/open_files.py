@@ -86,6 +86,14 @@ def _find_file_objects() -> dict[int, Any]:
     return objects
 
 
+def flush_files() -> None:
+    """Write the buffers of Python's file objects and of the C library."""
+    for stream in _find_file_objects().values():
+        with contextlib.suppress(OSError):
+            stream.flush()
+    ctypes.CDLL(None).fflush(None)
+
+
 def _get_raw_file(file: Any) -> Any:
     buffer = getattr(file, "buffer", file)
     return getattr(buffer, "raw", buffer)

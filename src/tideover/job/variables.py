@@ -39,6 +39,7 @@ _OPAQUE_PACKAGES = frozenset(
 )
 # The garbage collector lists all that their native objects refer to.
 _TRANSPARENT_PACKAGES = frozenset({"builtins", "collections", "functools", "itertools", "_queue"})
+_BASE_KEY = ".base"
 _IGNORED_NAMES = frozenset({"__builtins__", "__warningregistry__", "__slotnames__", "__loader__"})
 _IGNORED_NAMES |= {"__spec__", "__annotations__", "__dict__", "__weakref__"}
 
@@ -52,6 +53,7 @@ class _Visit(NamedTuple):
     value: Any
     children: Children
     is_in_state: bool
+    is_base: bool  # Only its views are reachable.
 
 
 class Changes(NamedTuple):
@@ -82,7 +84,7 @@ class Variables:
         for visit in self._walk():
             key, value = id(visit.value), visit.value
             self._labels[key] = visit.label
-            if type(value) not in _ATOM_TYPES:
+            if type(value) not in _ATOM_TYPES and not visit.is_base:
                 self._digests[key] = _compute_digest(visit)
                 if visit.is_in_state and _is_mutable(type(value)):
                     self._entry_names[key] = visit.name
@@ -101,7 +103,7 @@ class Variables:
         """Return the labelled objects, for decoding. Call it before anything has changed."""
         origins = StateOrigins()
         origins.record_count = 1
-        for _, label, value, _, _ in self._walk():
+        for _, label, value, *_ in self._walk():
             origins.values.set_label(value, label)
             origins.constants.records[label] = origins.constants.immutables[label] = value
             if issubclass(type(value), np.ndarray):
@@ -123,7 +125,7 @@ class Variables:
         is_discarded, changes = _create_range_test(discarded_ranges), Changes(names, [], {})
         for visit in visits:
             key, value = id(visit.value), visit.value
-            if visit.is_in_state or (_is_plain_array(value) and is_saved(value)):
+            if visit.is_in_state or visit.is_base or (_is_plain_array(value) and is_saved(value)):
                 continue
             if key in self._entry_names and key in self._labels:
                 changes.former_entries[self._labels[key]] = self._entry_names[key]
@@ -165,28 +167,30 @@ def shares_memory(state: object, array: Array) -> bool:
 
 
 def _walk_objects(state: object, roots: Children) -> Iterator[_Visit]:
-    """Visit each object once, nearest first: those of `state`, and then the others."""
+    """Visit each object once, nearest first: those of `state`, the others, and arrays' bases."""
     generators = (vars(random)["_inst"], vars(np.random.mtrand)["_rand"])
     visited = {id(value): value for value in (*generators, os.environ, sys.modules)}
     labels = {0}
     others = deque((name, _hash_name(name, 0), value) for name, value in roots)
-    for pending in (deque([("state", _hash_name("state", 1), state)]), others):
+    entries, bases = deque([("state", _hash_name("state", 1), state)]), deque[Any]()
+    for pending in (entries, others, bases):
         while pending:
             name, label, value = pending.popleft()
             if id(value) in visited or type(value) is types.ModuleType:
                 continue
-            if pending is not others and issubclass(type(value), _CODE_TYPES):
+            if pending is entries and issubclass(type(value), _CODE_TYPES):
                 others.append((name, label, value))
                 continue
             while label in labels:
                 label = _hash_name("", label)
             labels.add(label)
             visited[id(value)], children = value, _list_children(value)
-            yield _Visit(name, label, value, children, pending is not others)
+            yield _Visit(name, label, value, children, pending is entries, pending is bases)
             for key, child in children:
                 # A closure's variable has a name of its own.
                 child_name = key if key.isidentifier() else name + key
-                pending.append((child_name[:MAX_NAME_LENGTH], _hash_name(key, label), child))
+                queue = bases if key is _BASE_KEY else pending
+                queue.append((child_name[:MAX_NAME_LENGTH], _hash_name(key, label), child))
 
 
 def _is_mutable(kind: Any) -> bool:
@@ -261,14 +265,15 @@ def _list_items(value: Any, package: str) -> Children:
         return [(f"[{index}]", item) for index, item in enumerate(items)]
     if issubclass(kind, np.ndarray):
         base = find_base(value)[0]
-        return [] if base is value else [("", base)]
+        return [] if base is value else [(_BASE_KEY, base)]
     if kind is np.random.Generator or kind is np.random.RandomState:
         return [(".bit_generator", value._bit_generator)]
     if issubclass(kind, np.random.BitGenerator):
         return [(".seed_seq", value.seed_seq)]
     if package in _TRANSPARENT_PACKAGES:
         namespace = object.__getattribute__(value, "__dict__") if kind.__dictoffset__ else None
-        return [("", item) for item in gc.get_referents(value) if item is not namespace]
+        referents = (item for item in gc.get_referents(value) if item is not namespace)
+        return [("", item) for item in referents if type(item) is not types.FrameType]
     return []
 
 

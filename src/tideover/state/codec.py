@@ -103,7 +103,7 @@ def restore_state(
         if not decoder.loaded_class_names or _has_saved_arrays(state, buffer):
             return
         # If steps have exchanged two arrays, a `load_state_dict` that copies overwrites one.
-        for label in list(origins.bases.objects):
+        for label in decoder.object_base_labels:
             origins.bases.remove_label(label)
     raise ProgramError(
         "after load_state_dict(), state_dict() has other arrays or other aliasing than was saved; "

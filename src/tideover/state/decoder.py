@@ -28,7 +28,12 @@ from tideover.state.origins import StateOrigins
 
 
 class StateDecoder:
-    """One restore. With `loads_objects` false, an object is decoded as its state dict."""
+    """One restore. With `loads_objects` false, an object is decoded as its state dict.
+
+    Attributes:
+        loaded_class_names: Those whose `load_state_dict` has run.
+        object_base_labels: Those of the memory of the arrays that it has received.
+    """
 
     def __init__(
         self,
@@ -50,7 +55,9 @@ class StateDecoder:
         self._records: list[Any] = []
         self._sources = enumerate(self._identities.sources or (), self._identities.start_index)
         self._path: list[Any] = []
+        self._object_depth = 0
         self.loaded_class_names: set[str] = set()
+        self.object_base_labels: set[int] = set()
 
     def decode_value(self, node: Value) -> Any:
         value = self._build_value(node)
@@ -102,6 +109,8 @@ class StateDecoder:
         if not isinstance(node, form.Node):
             return node
         if isinstance(node, form.ArrayReference):
+            if self._object_depth:
+                self.object_base_labels.add(self._header.arrays[node.index].base_label)
             return self._arrays[node.index]
         if isinstance(node, form.Mutable):
             index = len(self._mutables)
@@ -242,7 +251,9 @@ class StateDecoder:
         return value
 
     def _decode_object(self, node: form.Object, existing: Any) -> Any:
+        self._object_depth += 1
         state = self.decode_value(node.state)
+        self._object_depth -= 1
         attributes = self.decode_value(node.attributes)
         if not self._loads_objects:
             return state

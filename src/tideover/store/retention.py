@@ -8,11 +8,14 @@ _WORKING_DIRECTORIES = ("chunks", "claims", "digests", "receipts", "heartbeats")
 
 
 def list_final_checkpoints(tail: Record) -> list[str]:
-    """Return the ids of a finished job's last store checkpoint, and of those for `--keep`."""
+    """Return the ids of a finished job's last store checkpoint and boundary, and of `--keep`."""
     has_history = tail.keep is not None and tail.keep.count > STORE_COMMIT_COUNT
     # After `--skip-final-flush` the newest commit is not in the store.
     commit_ids = [commit.checkpoint_id for commit in tail.commits if commit.level == "store"]
-    return commit_ids[: None if has_history else 1] + [item.checkpoint_id for item in tail.earlier]
+    kept_ids = commit_ids[: None if has_history else 1]
+    if (boundary := tail.newest_boundary_commit) and boundary.checkpoint_id not in kept_ids:
+        kept_ids.append(boundary.checkpoint_id)
+    return kept_ids + [item.checkpoint_id for item in tail.earlier]
 
 
 def list_obsolete_directories(

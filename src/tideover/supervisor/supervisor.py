@@ -8,11 +8,13 @@ import signal
 import socket
 import time
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import Literal, NoReturn
 
 import msgspec
 
 from tideover.errors import ProgramError
+from tideover.job.records import FAILURE_PATH
 from tideover.mpi.service import MpiService
 from tideover.mpi.settings import MpiSettings
 from tideover.protocol.steps import Stage, get_stage, get_step
@@ -159,6 +161,9 @@ class Supervisor:
     def _check_exit(self, rank: int, exit_code: int) -> None:
         """A signal may be the node's fault, so it counts as a crash, which is tried again."""
         self._mpi.handle_events()  # An abort has the better message.
+        with contextlib.suppress(FileNotFoundError):
+            text = Path(FAILURE_PATH.format(rank=rank)).read_text(errors="replace")
+            raise self._create_failure("error", rank, text)
         if exit_code:
             kind: Literal["error", "crash"] = "crash" if exit_code < 0 else "error"
             raise self._create_failure(
@@ -188,9 +193,8 @@ class Supervisor:
         self, kind: Literal["error", "crash"], rank: int, text: str
     ) -> RankFailedError:
         word = self._words.get_steps()[rank - self._settings.first_rank]
-        location = (
-            "after job.run" if get_stage(word) == Stage.RETURNED else f"in step {get_step(word)}"
-        )
+        locations = {Stage.SETUP: "in set-up", Stage.RETURNED: "after job.run"}
+        location = locations.get(get_stage(word), f"in step {get_step(word)}")
         return RankFailedError(kind, f"rank {rank} failed {location}: {text}")
 
     def _quote_last_error(self, rank: int) -> str:

@@ -1,14 +1,14 @@
 """A closed basin with the surface pressure solver, and each kind of state that a user may add.
 
-It starts from the restart file that is its argument, if there is one. While the file `block`
-exists, the last rank stops ahead of a routine with `dist_safe=False`.
+It starts from the restart file that is its argument, if there is one. At the step in
+BLOCKED_ITERATION, the last rank waits for gate 0 ahead of a routine with `dist_safe=False`.
 """
 
 import os
 import sys
 import time
-from pathlib import Path
 
+import gate
 import numpy as np
 from driver import poll_gate, run_until_gate
 from veros import VerosSetup, runtime_state, veros_routine
@@ -17,6 +17,7 @@ from veros.diagnostics.base import VerosDiagnostic
 from veros.variables import Variable
 
 STEP_SECONDS = 600
+BLOCKED_ITERATION = 12
 
 
 class PeakSpeed(VerosDiagnostic):
@@ -108,9 +109,9 @@ class BasinSetup(VerosSetup):
 
     @veros_routine
     def after_timestep(self, state):
-        if runtime_state.proc_rank == 3 and os.path.exists("block"):
-            Path("blocked").touch()
-            time.sleep(3600)
+        if runtime_state.proc_rank == 3 and state.variables.itt == BLOCKED_ITERATION:
+            while not gate.is_open(0):
+                time.sleep(0.05)
         self.relax_salinity(state)
         with state.settings.unlock():
             state.settings.A_h *= 1.001

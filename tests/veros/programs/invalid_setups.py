@@ -4,15 +4,15 @@ import contextlib
 import io
 import json
 import os
-import sys
 from importlib import metadata
 from pathlib import Path
 from types import SimpleNamespace
 
-# A native MPI library must not be initialised before a fork.
-sys.modules["mpi4py"] = None
+import mpi4py
 
-from veros import runtime_settings, veros_routine  # noqa: E402
+mpi4py.rc.initialize = False  # MPI must not be initialised before a fork.
+
+from veros import runtime_settings  # noqa: E402
 
 runtime_settings.loglevel = "error"
 
@@ -55,11 +55,6 @@ def run_with_other_version():
     run_setup(create_setup())
 
 
-@veros_routine
-def create_unsupported_attribute(self, state):
-    self.visited = iter([])
-
-
 def change_model(change, **members):
     """Save the state before and after `change`, and load the first."""
     setup = create_setup(**members)
@@ -95,7 +90,6 @@ CASES = {
     ),
     "parent path": lambda: run_setup(create_setup({"restart_output_filename": "../outside.h5"})),
     "direct write": create_variable_directly,
-    "attribute": lambda: change_model(None, set_forcing=create_unsupported_attribute),
     "constant": lambda: change_model(
         lambda setup, saved: setattr(setup, "table", [1]), tideover_constants="table"
     ),

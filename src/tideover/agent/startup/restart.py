@@ -1,22 +1,33 @@
-"""`--restart-from`: gives a new job another job's store checkpoint as its first commit."""
+"""`--restart-from`: gives a new job a first commit with another job's files and state.
 
-import math
+Ordering: all chunks and pieces are durable before record 1, and no node campaigns before that.
+"""
+
+import contextlib
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
+import xxhash
 from msgspec.structs import replace
 
+from tideover.agent.files.settings import create_server_settings
 from tideover.agent.settings import NodeSettings
 from tideover.agent.startup.registration import is_unstarted
 from tideover.archive.importer import CheckpointImport
+from tideover.archive.initial_commit import write_initial_commit
+from tideover.archive.leases import Leases
 from tideover.archive.reader import CheckpointReader, StoredJob
 from tideover.console import print_message
 from tideover.errors import ConfigurationError, CorruptDataError, TideoverError
-from tideover.protocol.records import EXECUTABLE_KEY, JobDescription, Origin
+from tideover.filesystem.content.piece import NEW_INPUT_SCOPE
+from tideover.protocol.identifiers import NO_BALLOT, format_epoch
+from tideover.protocol.records import JobDescription, Origin, Record
 from tideover.store.base import Store, refuse_rejected_requests
 from tideover.store.commit_log import CommitLog
+from tideover.units import format_size
 
 PROGRESS_INTERVAL_SECONDS = 10.0
+MAX_RENEWAL_SECONDS = 2.0  # A renewal also shows `clean` that the job is running.
 
 
 def add_origin(
@@ -45,31 +56,28 @@ def add_origin(
     job = source.description
     if existing and existing.job_id == job.job_id:
         raise _create_same_job_error(name)
-    if source.rank_count != proposed.group_count * proposed.group_size:
-        raise ConfigurationError(
-            f"--restart-from {name}: that job has {source.rank_count} ranks (--nodes "
-            f"{job.group_count} --ranks-per-node {job.group_size}), but this one has "
-            f"{proposed.group_count * proposed.group_size}; the rank counts must be equal"
-        )
-    _check_same_mode(name, job.identity, proposed.identity)
     tail = CommitLog(source.store).read_tail()
-    failure = tail.failure if tail else None
-    if failure and failure.is_permanent and settings.is_divergence_fatal:
+    if tail and tail.failure and tail.failure.is_permanent and not settings.is_state_only:
         raise ConfigurationError(
             f"--restart-from {name}: that job's checkpoints are incomplete, so an import needs "
-            f"--ignore-divergence. It failed with: {failure.message}"
+            f"--state-only. It failed with: {tail.failure.message}"
         )
+    rank_count = proposed.group_count * proposed.group_size
 
     def check_checkpoint(checkpoint: CheckpointReader) -> None:
-        if checkpoint.commit.step == 0 and not checkpoint.job.is_executable:
+        """The other groups are checked while they are copied."""
+        if checkpoint.has_state and source.rank_count != rank_count:
             raise ConfigurationError(
-                f"--restart-from {name}: its checkpoint is that of step 0, which every job runs "
-                "itself; omit --restart-from"
+                f"that job has {source.rank_count} ranks (--nodes {job.group_count} "
+                f"--ranks-per-node {job.group_size}), but this one has {rank_count}; the rank "
+                "counts must be equal"
             )
-        checkpoint.read_entry(0)
+        _open_import(checkpoint, settings, proposed).check_source(1)
 
-    source.read_checkpoint(step, check_checkpoint)
-    return replace(proposed, origin=Origin(name, job.job_id, job.seed, step))
+    with _naming_source(name):
+        source.read_checkpoint(step, check_checkpoint)
+    origin = Origin(name, job.job_id, job.seed, step)
+    return replace(proposed, origin=origin, reduction_order=job.reduction_order)
 
 
 @refuse_rejected_requests()
@@ -85,50 +93,73 @@ def import_origin(
     origin, log = job.origin, CommitLog(store)
     if origin is None:
         return 0
-    reported_at = -math.inf
+    leases = Leases(store, "import", lease_seconds, check_interruption)
+    renewal_seconds = min(lease_seconds / 3, MAX_RENEWAL_SECONDS) or MAX_RENEWAL_SECONDS
+    reported_at = renewed_at = time.monotonic()
+    copied_bytes = 0
 
     def import_checkpoint(checkpoint: CheckpointReader) -> None:
-        def report_progress(group_count: int) -> None:
-            nonlocal reported_at
+        subject = f"step {checkpoint.commit.step} of the job {origin.job_name!r}"
+
+        def count_bytes(byte_count: int) -> None:
+            nonlocal reported_at, renewed_at, copied_bytes
+            check_interruption()
+            if time.monotonic() - renewed_at >= renewal_seconds:
+                renewed_at = time.monotonic()
+                leases.renew("all")
+            copied_bytes += byte_count
             if time.monotonic() - reported_at >= PROGRESS_INTERVAL_SECONDS:
                 reported_at = time.monotonic()
-                print_message(
-                    f"importing step {checkpoint.commit.step} of the job {origin.job_name!r}: "
-                    f"{group_count * job.group_size} of {checkpoint.job.rank_count} ranks copied"
-                )
+                print_message(f"importing {subject}: {format_size(copied_bytes)} copied")
 
-        CheckpointImport(
-            checkpoint, store, job, lease_seconds, report_progress, check_interruption
-        ).run()
+        importer = _open_import(checkpoint, settings, job)
+        print_message(f"importing {subject}: {importer.describe_result()}")
+        files = importer.copy_checkpoint(store, count_bytes)
+        # Below every coordinator's ids, and different for each checkpoint of a running source.
+        counter = xxhash.xxh3_64_intdigest(checkpoint.commit.checkpoint_id.encode()) >> 16
+        commit = write_initial_commit(
+            store,
+            job,
+            create_server_settings(settings, job.job_id, 0),
+            format_epoch((*NO_BALLOT, counter)),
+            checkpoint.commit.step if checkpoint.has_state else 0,
+            files,
+            input_scope=NEW_INPUT_SCOPE,
+        )
+        log.append(Record(index=0, kind="job").with_commit(commit))
 
-    if log.read(1) is None:
+    while log.read(1) is None:
+        if not leases.acquire("all", lambda: log.read(1) is not None):
+            continue
         try:
-            _open_source(settings, origin).read_checkpoint(origin.step, import_checkpoint)
+            with _naming_source(origin.job_name):
+                _open_source(settings, origin).read_checkpoint(origin.step, import_checkpoint)
         except TideoverError:
             # Another node may have completed the import, after which the source may be deleted.
             if log.read(1) is None:
                 raise
+        leases.delete_all()
     record = log.read(1)
     if record is None or record.newest_commit is None:
         raise CorruptDataError("record 1 of the commit log is not the imported checkpoint")
     return record.newest_commit.step
 
 
-def _check_same_mode(name: str, source: dict[str, str], proposed: dict[str, str]) -> None:
-    """These options decide what a piece holds."""
-    for option, key in (
-        ("--exec", EXECUTABLE_KEY),
-        ("--restart-marker", "--restart-marker"),
-        ("--shared-directory", "--shared-directory"),
-    ):
-        had_option, has_option = (
-            item.get(key, "not set") != "not set" for item in (source, proposed)
-        )
-        if had_option != has_option:
-            raise ConfigurationError(
-                f"--restart-from {name}: that job ran {'with' if had_option else 'without'} "
-                f"{option}, so this one must too"
-            )
+def _open_import(
+    checkpoint: CheckpointReader, settings: NodeSettings, job: JobDescription
+) -> CheckpointImport:
+    if checkpoint.is_released:
+        raise ConfigurationError("an earlier release has saved that checkpoint")
+    file_settings = create_server_settings(settings, job.job_id, 0)
+    return CheckpointImport(checkpoint, file_settings, is_state_only=settings.is_state_only)
+
+
+@contextlib.contextmanager
+def _naming_source(name: str) -> Iterator[None]:
+    try:
+        yield
+    except ConfigurationError as error:
+        raise ConfigurationError(f"--restart-from {name}: {error}") from error
 
 
 def _check_source_not_replaced(settings: NodeSettings, origin: Origin) -> None:

@@ -9,6 +9,9 @@ from tideover.errors import CorruptDataError
 from tideover.filesystem.content.chunk_pool import PendingChunk
 from tideover.filesystem.content.chunks import compute_digest
 
+# In an initial commit: the host is recorded at each launch, so that a user can correct an input.
+NEW_INPUT_SCOPE = -1
+
 
 class GroupManifest(msgspec.Struct, frozen=True):
     """One group's files at a cut.
