@@ -85,7 +85,7 @@ class Batch:
         launcher = gated.start_gated(self._job, 2, 1, "--spares=0", "--exec", "sh", "dispatch.sh")
         assert launcher.wait() == 1, launcher.describe_result()
         message = launcher.stderr.partition("the job 'job' failed: ")[2]
-        assert re.search(entry.stop, message), launcher.describe_result()
+        assert re.search(entry.stop.strip(), message), launcher.describe_result()
 
     def _find_differences(self):
         expected_files, expected_lines = self.run_reference()

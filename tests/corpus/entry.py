@@ -17,15 +17,17 @@ GATE_COUNT = 4
 # `job.run` has this many steps in every Python entry, since all ranks of a job must agree.
 JOB_STEP_COUNT = 200
 PYTHON_TEMPLATE = """\
-import os, sys, time
+import os, pathlib, sys, time, types
 import gate
 import numpy as np
 import tideover
 from mpi4py import MPI
 
-job = tideover.init()
-comm = job.comm = MPI.COMM_WORLD.Split({index})
-output_directory = job.output_directory = job.output_directory.cwd() / "output"
+whole_job = tideover.init()
+comm, output_directory = MPI.COMM_WORLD.Split({index}), pathlib.Path("output").absolute()
+job = types.SimpleNamespace(comm=comm, output_directory=output_directory)
+job.create_array, job.discard = whole_job.create_array, whole_job.discard
+tideover.init = lambda: job
 state = dict(u=np.full(4, 1.0 + comm.rank))
 gate_steps = {gate_steps}
 
@@ -47,7 +49,7 @@ def advance_job(state, index):
         advance(state, step)
         hold(step)
 
-job.run(advance_job, state, step_count={total})
+whole_job.run(advance_job, state, step_count={total})
 np.save(output_directory / f"final_{{comm.rank}}.npy", state["u"])
 {end}
 hold(float("inf"))

@@ -6,16 +6,13 @@ later step frees. The argument is the seed.
 
 import functools
 import sys
-from pathlib import Path
 
+import generated_program
 import numpy as np
 from gate import run_until_gate
 from mpi4py import MPI
 
 import tideover
-
-sys.path.insert(0, str(Path(__file__).parents[2] / "comm"))
-import generated_program
 
 CACHE_STEP = 12
 FIELD_LENGTH = 100_000
