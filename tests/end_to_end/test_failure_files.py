@@ -63,13 +63,13 @@ def test_each_failed_run_has_its_own_directory(job):
     invalid_name = '(output_directory / f"a\\nb{comm.rank}").touch()\n    comm.Barrier()'
     step = FAIL_STEP.replace("FAILED_STEP", "0").replace("comm.Barrier()", invalid_name)
     job.write_program(setup=OPEN_LOG, step=step)
+    empty_files = dict.fromkeys(["log_0.txt", "a%0Ab0", "a%0Ab1"], b"")
     for run_number in (1, 2):
         launcher = job.start_model("--spares", 0)
 
         assert launcher.wait() == 1, launcher.describe_result()
-        assert read_failure_files(job, run_number) == EXPECTED_FILES | {"log_0.txt": b""}
+        assert read_failure_files(job, run_number) == EXPECTED_FILES | empty_files
         assert f"job/failures/{run_number}/" in launcher.stderr
-        assert "'a\\nb0' was not saved" in launcher.stderr
 
 
 def test_job_ends_although_the_store_rejects_the_files(job, s3):
