@@ -32,7 +32,8 @@ def run_batch(entries):
         failures = {entries[0].name: error}
     for name, reason in failures.items():
         print(f"FAILED {name} in {root}: {reason}", flush=True)
-    print(f"{len(entries) - len(failures)} of {len(entries)} passed: {entries[0].name}", flush=True)
+    passed_count, arrivals = len(entries) - len(failures), job.gates.arrivals
+    print(f"{passed_count} of {len(entries)} passed, with gates {arrivals}", flush=True)
     if not failures:
         shutil.rmtree(root)
     return list(failures)

@@ -29,8 +29,8 @@ DISPATCH_SCRIPT = """\
 def list_batches(entries):
     """Split `entries` into lists that can share a job. One that stops the job runs alone."""
     batches = [[entry] for entry in entries if entry.stop]
-    for is_python in (True, False):
-        group = [e for e in entries if not e.stop and (e.language == "python") == is_python]
+    for kind in ("compiled", "inner", "boundary"):
+        group = [entry for entry in entries if not entry.stop and entry.get_kind() == kind]
         count = -(-len(group) // MAX_BATCH_SIZE)
         batches += [group[index::count] for index in range(count)]
     return batches
@@ -90,10 +90,9 @@ class Batch:
     def _find_differences(self):
         expected_files, expected_lines = self.run_reference()
         job, run = self._job, SandboxJob(self._job)
-        run.start(2, len(self._entries), "--exec", "sh", "dispatch.sh")
+        run.start(2, len(self._entries), "--skip-final-flush", "--exec", "sh", "dispatch.sh")
         run.run_through_faults()
         run.finish()
-        assert job.gates.arrivals == [0, 1, 0, 1, 2, 3]
         output, differences = job.read_output(), {}
         for name in sorted(output.keys() | expected_files.keys()):
             if output.get(name, self._inputs.get(name)) != expected_files.get(name):

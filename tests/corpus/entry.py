@@ -14,8 +14,6 @@ from tests.harness import builds
 from tests.harness.commands import PYTHON
 
 GATE_COUNT = 4
-# `job.run` has this many steps in every Python entry, since all ranks of a job must agree.
-JOB_STEP_COUNT = 200
 PYTHON_TEMPLATE = """\
 import os, pathlib, sys, time, types
 import gate
@@ -44,16 +42,39 @@ def advance(state, step):
     state["u"] += comm.allreduce(step % 7)
 {step}
 
-def advance_job(state, index):
-    for step in range({step_count} * index // {total}, {step_count} * (index + 1) // {total}):
-        advance(state, step)
-        hold(step)
-
-whole_job.run(advance_job, state, step_count={total})
+{loop}
 np.save(output_directory / f"final_{{comm.rank}}.npy", state["u"])
 {end}
 hold(float("inf"))
 """
+# All ranks of a job must agree on its steps. So 70 of them cover the entry's steps between two
+# gates, and further ones are empty while a gate is closed. Each cut is then at a boundary.
+BOUNDARY_LOOP = """\
+bounds, position = [0, *(step + 1 for step in gate_steps), {step_count}], 0
+
+def advance_job(state, _):
+    global position
+    segment, index = divmod(position, 70)
+    if len(gate_steps) > 4 - segment:
+        if not MPI.COMM_WORLD.bcast(MPI.COMM_WORLD.rank == 0 and gate.is_open(segment - 1)):
+            return time.sleep(0.05)
+        gate_steps.pop(0)
+    first, count = bounds[segment], bounds[segment + 1] - bounds[segment]
+    for step in range(first + count * index // 70, first + count * (index + 1) // 70):
+        advance(state, step)
+    position += 1
+    if position % 70 == 0:
+        MPI.COMM_WORLD.Barrier()
+
+whole_job.run(advance_job, state, until=lambda _: position == 5 * 70)"""
+# For the entries that call `hold`. Each cut is then within a step.
+INNER_LOOP = """\
+def advance_job(state, _):
+    for step in range({step_count}):
+        advance(state, step)
+        hold(step)
+
+whole_job.run(advance_job, state, step_count=1)"""
 # A compiled entry's MPI_COMM_WORLD is `entry_comm`. `hold` is as in Python, with 0 for None.
 HOLD_SOURCE = """\
 #include <mpi.h>
@@ -106,6 +127,13 @@ class Entry(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     wrapper: str = 'exec "$@"'
     stop: str | None = None
 
+    def get_kind(self):
+        """Return a value that the entries of one job must share."""
+        if self.language != "python":
+            return "compiled"
+        has_own_faults = "hold(" in self.setup + self.step + self.end
+        return "inner" if has_own_faults or LATE_STEP in self.list_gate_steps() else "boundary"
+
     def list_gate_steps(self):
         steps = self.gate_steps
         if steps is None:
@@ -132,14 +160,14 @@ class Entry(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         return str(self._compile(directory, index))
 
     def _format_python(self, index):
+        loop = INNER_LOOP if self.get_kind() == "inner" else BOUNDARY_LOOP
         return PYTHON_TEMPLATE.format(
             index=index,
             gate_steps=self.list_gate_steps(),
             setup=self.setup,
             step=indent(self.step, "    "),
             end=self.end,
-            step_count=self.step_count,
-            total=JOB_STEP_COUNT,
+            loop=loop.format(step_count=self.step_count),
         )
 
     def _compile(self, directory, index):

@@ -189,7 +189,10 @@ def test_worker_ends_with_its_killed_rank(job):
 
 def test_rank_with_a_child_and_no_free_descriptor_reports_its_error(job):
     job.write_program(
-        setup="import resource\nresource.setrlimit(resource.RLIMIT_NOFILE, (256, 256))",
+        setup="""
+        from resource import RLIMIT_NOFILE, getrlimit, setrlimit
+        setrlimit(RLIMIT_NOFILE, (256, getrlimit(RLIMIT_NOFILE)[1]))
+        """,
         step="""
         if step == 2 and not comm.rank:
             os.system("true")

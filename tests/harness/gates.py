@@ -26,7 +26,7 @@ class GateServer(socketserver.ThreadingTCPServer):
         self.port = self.server_address[1]
         self.open_count = 0
         self.final_step_count = None
-        self.arrivals = []
+        self.arrivals, self.request_count = [], 0
         self._reports = []
         threading.Thread(target=self.serve_forever, args=[0.05], daemon=True).start()
 
@@ -47,6 +47,7 @@ class GateServer(socketserver.ThreadingTCPServer):
         if kind == "gate":
             if self.arrivals[-1:] != [value]:
                 self.arrivals.append(value)
+            self.request_count += 1
             is_open = value < self.open_count
         elif kind == "visit":
             is_open = (kind, rank, value) in self._reports

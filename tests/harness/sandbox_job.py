@@ -55,9 +55,8 @@ class SandboxJob:
     def kill(self, rank):
         """Return when the ranks have repeated the work up to the present gate."""
         status = self.advance_to_gate(self.gates.open_count)
-        arrival_count = len(self.gates.arrivals)
         gated.kill_and_recover(self.job, gated.find_node(status, rank))
-        self._wait_for_arrival(self.gates.open_count, arrival_count)
+        self._wait_for_arrival(self.gates.open_count, self.gates.request_count)
 
     def stop_and_resume(self):
         launcher = self.job.launcher
@@ -98,7 +97,9 @@ class SandboxJob:
         assert self.job.read_output() == expected_files
         assert sorted(self.stdout.splitlines()) == sorted(gated.read_reference_lines(directory))
 
-    def _wait_for_arrival(self, index, earlier_count):
-        self.job.wait_until(
-            lambda: self.gates.arrivals[earlier_count:][-1:] == [index], f"gate {index}"
-        )
+    def _wait_for_arrival(self, index, earlier_request_count):
+        def has_arrived():
+            is_new = self.gates.request_count > earlier_request_count
+            return is_new and self.gates.arrivals[-1] == index
+
+        self.job.wait_until(has_arrived, f"gate {index}")
