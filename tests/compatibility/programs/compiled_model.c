@@ -1,15 +1,18 @@
 /* A model for every release. -DCLIENT uses the client, and -DMARKERS prints restart markers.
  *
- * From step 12 on, a step prints "gate" and is slow while the file named by argv[1] exists.
+ * From step argv[2] on, a step prints "gate" and is slow while the file argv[1] exists. After a
+ * migration the model waits at four numbered gates.
  */
 #include <mpi.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <unistd.h>
 #ifdef CLIENT
 #include "tideover.h"
 #endif
 
-enum { STEP_COUNT = 500 };
+enum { STEP_COUNT = 800 };
+void pass_gate(void);
 static struct { int step; double value; } state;
 
 static void copy_state(const char *directory, int step, int rank, int is_write) {
@@ -40,7 +43,10 @@ int main(int argc, char **argv) {
     sprintf(path, "history.%d", rank);
     FILE *history = fopen(path, "a");
     while (state.step < STEP_COUNT) {
-        if (state.step >= 12 && !access(argv[1], F_OK)) puts("gate"), fflush(stdout), usleep(300000);
+        if (state.step >= atoi(argv[2]) && !access(argv[1], F_OK))
+            puts("gate"), fflush(stdout), usleep(300000);
+        if (state.step >= STEP_COUNT - 40 && state.step % 10 == 0 && getenv("TIDEOVER_MPI_RANK"))
+            pass_gate();
         MPI_Allreduce(&state.value, &total, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
         state.value += increment + 1 / total;
         fprintf(history, "%d %a\n", ++state.step, total);

@@ -1,6 +1,7 @@
 """`python_model.py FEATURE...`: a program for every release. A feature keeps more outside `state`.
 
-From step 12 on, a step prints "gate" and is slow while the file `~/gate` exists.
+From step 12 on, a step prints "gate" and is slow while the file `~/gate` exists. After an upgrade
+the program waits at four numbered gates.
 """
 
 import ctypes
@@ -9,13 +10,16 @@ import random
 import sys
 import tempfile
 import time
+import types
 
+import gate
 import numpy as np
 from mpi4py import MPI
 
 import tideover
 
 STEP_COUNT = 500
+GATE_STEPS = (440, 450, 460, 470)
 features = sys.argv[1:]
 job = tideover.init()
 comm, directory = job.comm, job.output_directory
@@ -27,6 +31,8 @@ if "unseeded" not in features:
 forcing = np.random.random(4) + random.random()
 if "unseeded" in features:
     forcing += np.random.default_rng().random() + os.urandom(1)[0]
+if "setup_input" in features:
+    forcing += np.loadtxt("input.txt").sum() + int(os.environ.get("MODEL_OFFSET", 0))
 field = np.full(4, 1.0 + rank) / 3
 state = {"field": field, "generator": np.random.default_rng(rank), "totals": []}
 weights = None
@@ -35,6 +41,9 @@ print("set-up", file=log)
 print("set-up of rank", rank)
 (directory / f"setup_{rank}.txt").write_text("a later step removes this")
 history = []
+if "variables" in features:
+    generator, start_time = np.random.default_rng(9), time.time()
+    totals = types.SimpleNamespace(count=0, mean=np.zeros(4))
 if "temporary" in features:
     scratch_path = os.path.join(tempfile.mkdtemp(), "scratch")
 if "reader" in features:
@@ -48,13 +57,16 @@ def advance(state, step):
     if step >= 12 and os.path.exists(os.path.expanduser("~/gate")):
         print("gate", flush=True)
         time.sleep(0.3)
+    if step in GATE_STEPS and os.path.exists("/tideover/output"):
+        while not comm.bcast(rank == 0 and gate.is_open(GATE_STEPS.index(step))):
+            time.sleep(0.05)
     if weights is None:
         weights = np.random.random(4)
     field += weights * state["generator"].random(4) + forcing * np.random.random() + random.random()
     total = np.empty(4)
     comm.Allreduce(field, total)
     field += 1 / total + 1 / comm.allreduce(float(field[0])) + 1 / comm.scan(field[1])
-    # The releases return a NaN of any rank.
+    # The last release returns a NaN of any rank, and the others only that of rank 0.
     largest = comm.allreduce(float("nan") if rank == step % comm.size else 1.0, MPI.MAX)
     state["totals"].append(total[0])
     print(step, total.sum().hex(), largest, file=log)
@@ -63,10 +75,14 @@ def advance(state, step):
         (directory / f"early_{rank}").mkdir()
         (directory / f"early_{rank}" / "large.bin").write_bytes(state["generator"].bytes(5 << 20))
     if step == STEP_COUNT - 1:
+        print("last step of rank", rank)
         data = (directory / f"early_{rank}" / "large.bin").read_bytes()
         field += sum(data[::4097])
     if "variables" in features:
         history.append(field[0])
+        totals.count += 1
+        totals.mean += (field - totals.mean) / totals.count
+        field += generator.random() + 1 / totals.mean
     if "temporary" in features:
         with open(scratch_path, "a") as file:
             print(field[0].hex(), file=file)
