@@ -88,6 +88,11 @@ class ReleasedJob(SandboxJob):
             keywords = {"prefix": prefix, "executable": executable}
         return self.job.start(*options, *self.command, **keywords)
 
+    def kill(self, rank):
+        """The newest commit may lie after the previous gate, so no gate need be repeated."""
+        status = self.advance_to_gate(self.gates.open_count)
+        gated_jobs.kill_and_recover(self.job, gated_jobs.find_node(status, rank))
+
     def stop_and_resume(self):
         launcher = self.job.launcher
         launcher.process.send_signal(signal.SIGINT)
