@@ -98,16 +98,16 @@ def clean_job(
 
 def _delete_unneeded_chunks(client: "JobClient", kept_ids: list[str], *, is_dry_run: bool) -> int:
     """Return the number of chunks that stay. If none does, the caller deletes them all at once."""
-    from tideover.archive.needed_chunks import find_needed_chunks
-    from tideover.archive.released.chunks import get_chunk_key, run_in_threads
+    from tideover.archive.released.needed_chunks import find_needed_chunks
+    from tideover.filesystem.publication.manifests import map_in_threads
 
     keys = set(client.store.list_keys("chunks"))
     digests = set().union(
         *(find_needed_chunks(client.store, client.job, item) for item in kept_ids)
     )
-    needed_keys = set(map(get_chunk_key, digests))
+    needed_keys = {f"chunks/{digest}" for digest in digests}
     if needed_keys and not is_dry_run:
-        run_in_threads(client.store.delete, keys - needed_keys)
+        map_in_threads(client.store.delete, keys - needed_keys)
     return len(needed_keys)
 
 

@@ -50,6 +50,7 @@ class Origin(msgspec.Struct, frozen=True):
     job_id: str
     seed: str
     step: int | None = None  # None for the newest at the time of the import.
+    released_kind: UpgradeKind | None = None  # If that checkpoint has format 1 or 2.
 
 
 class Upgrade(msgspec.Struct, frozen=True, kw_only=True):

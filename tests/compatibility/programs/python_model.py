@@ -1,4 +1,4 @@
-"""`python_model.py FEATURE...`: a program for every release. A feature keeps more outside `state`.
+"""`python_model.py FEATURE...`: a program for every release.
 
 From step 12 on, a step prints "gate" and is slow while the file `~/gate` exists. After an upgrade
 the program waits at four numbered gates.
@@ -18,9 +18,9 @@ from mpi4py import MPI
 
 import tideover
 
-STEP_COUNT = 500
 GATE_STEPS = (440, 450, 460, 470)
 features = sys.argv[1:]
+STEP_COUNT = 520 if "longer" in features else 500
 job = tideover.init()
 comm, directory = job.comm, job.output_directory
 rank = comm.rank
@@ -36,6 +36,8 @@ if "setup_input" in features:
 field = np.full(4, 1.0 + rank) / 3
 state = {"field": field, "generator": np.random.default_rng(rank), "totals": []}
 weights = None
+if "new_entry" in features:
+    mean = state["mean"] = np.zeros(4)
 log = open(directory / f"log_{rank}.txt", "a")  # noqa: SIM115
 print("set-up", file=log)
 print("set-up of rank", rank)
@@ -74,7 +76,9 @@ def advance(state, step):
         (directory / f"setup_{rank}.txt").unlink()
         (directory / f"early_{rank}").mkdir()
         (directory / f"early_{rank}" / "large.bin").write_bytes(state["generator"].bytes(5 << 20))
-    if step == STEP_COUNT - 1:
+    if step == 400 and "failing" in features and os.path.exists(os.path.expanduser("~/failure")):
+        raise RuntimeError("a step fails")
+    if step == 499:
         print("last step of rank", rank)
         data = (directory / f"early_{rank}" / "large.bin").read_bytes()
         field += sum(data[::4097])

@@ -13,15 +13,17 @@ from msgspec.structs import replace
 from tideover.agent.files.settings import create_server_settings
 from tideover.agent.settings import NodeSettings
 from tideover.agent.startup.registration import is_unstarted
+from tideover.agent.startup.upgrade import create_conversion_settings
 from tideover.archive.importer import CheckpointImport
 from tideover.archive.initial_commit import write_initial_commit
 from tideover.archive.leases import Leases
+from tideover.archive.migration.importer import ReleasedImport
 from tideover.archive.reader import CheckpointReader, StoredJob
 from tideover.console import print_message
 from tideover.errors import ConfigurationError, CorruptDataError, TideoverError
 from tideover.filesystem.content.piece import NEW_INPUT_SCOPE
 from tideover.protocol.identifiers import NO_BALLOT, format_epoch
-from tideover.protocol.records import JobDescription, Origin, Record
+from tideover.protocol.records import JobDescription, Origin, Record, UpgradeKind
 from tideover.store.base import Store, refuse_rejected_requests
 from tideover.store.commit_log import CommitLog
 from tideover.units import format_size
@@ -64,20 +66,24 @@ def add_origin(
         )
     rank_count = proposed.group_count * proposed.group_size
 
-    def check_checkpoint(checkpoint: CheckpointReader) -> None:
+    def check_checkpoint(checkpoint: CheckpointReader) -> UpgradeKind | None:
         """The other groups are checked while they are copied."""
-        if checkpoint.has_state and source.rank_count != rank_count:
+        importer = _open_import(checkpoint, settings, proposed)
+        kind = importer.kind if isinstance(importer, ReleasedImport) else None
+        if (checkpoint.has_state or kind == "restart_files") and source.rank_count != rank_count:
             raise ConfigurationError(
                 f"that job has {source.rank_count} ranks (--nodes {job.group_count} "
                 f"--ranks-per-node {job.group_size}), but this one has {rank_count}; the rank "
                 "counts must be equal"
             )
-        _open_import(checkpoint, settings, proposed).check_source(1)
+        importer.check_source(1)
+        return kind
 
     with _naming_source(name):
-        source.read_checkpoint(step, check_checkpoint)
-    origin = Origin(name, job.job_id, job.seed, step)
-    return replace(proposed, origin=origin, reduction_order=job.reduction_order)
+        kind = source.read_checkpoint(step, check_checkpoint)
+    origin = Origin(name, job.job_id, job.seed, step, kind)
+    order = "pairwise" if kind == "python" else job.reduction_order
+    return replace(proposed, origin=origin, reduction_order=order)
 
 
 @refuse_rejected_requests()
@@ -112,6 +118,8 @@ def import_origin(
                 reported_at = time.monotonic()
                 print_message(f"importing {subject}: {format_size(copied_bytes)} copied")
 
+        if checkpoint.is_released != (origin.released_kind is not None):
+            raise ConfigurationError("that job was upgraded during the import; add --fresh")
         importer = _open_import(checkpoint, settings, job)
         print_message(f"importing {subject}: {importer.describe_result()}")
         files = importer.copy_checkpoint(store, count_bytes)
@@ -147,9 +155,9 @@ def import_origin(
 
 def _open_import(
     checkpoint: CheckpointReader, settings: NodeSettings, job: JobDescription
-) -> CheckpointImport:
+) -> CheckpointImport | ReleasedImport:
     if checkpoint.is_released:
-        raise ConfigurationError("an earlier release has saved that checkpoint")
+        return ReleasedImport(checkpoint, create_conversion_settings(settings, job, is_import=True))
     file_settings = create_server_settings(settings, job.job_id, 0)
     return CheckpointImport(checkpoint, file_settings, is_state_only=settings.is_state_only)
 

@@ -13,6 +13,7 @@ from tideover.agent.settings import NodeSettings
 from tideover.agent.startup.cpu_features import INSTRUCTION_SET_KEY
 from tideover.agent.startup.executable import resolve_libraries
 from tideover.agent.startup.input_comparison import compare_identities
+from tideover.agent.startup.program import list_input_names
 from tideover.agent.startup.registration import check_equal_jobs
 from tideover.archive.migration.converter import ConversionSettings
 from tideover.archive.migration.identity import describe_program
@@ -105,37 +106,41 @@ def revert_job(store: Store, name: str, token: str | None) -> None:
 
 
 def apply_upgrade(settings: NodeSettings, job: JobDescription) -> NodeSettings:
-    """Return `settings` with what the upgrade of `job`, if any, has changed."""
+    """Return `settings` with the ranks' launcher, if `job` starts from a released checkpoint."""
     upgrade, program = job.upgrade, settings.program
-    if upgrade is None or (upgrade.source is None and upgrade.kind != "python"):
+    kind = job.origin.released_kind if job.origin else None
+    if upgrade and upgrade.source:
+        ids = (upgrade.source.checkpoint_id,)
+        kind, settings = upgrade.kind, replace(settings, released_checkpoint_ids=ids)
+    elif upgrade or kind == "images":
+        kind = "python" if upgrade and upgrade.kind == "python" else None
+    if kind is None:
         return settings
-    command = (program.target,) * (upgrade.kind != "python") + program.arguments
-    return replace(
-        settings,
-        program=replace(
-            program,
-            target=sys.executable,
-            arguments=("-P", "-m", LAUNCHERS[upgrade.kind], *command),
-        ),
-        released_checkpoint_ids=(upgrade.source.checkpoint_id,) if upgrade.source else (),
-    )
+    target = program.target if kind == "python" else sys.executable
+    command = (program.target,) * (kind != "python") + program.arguments
+    arguments = ("-P", "-m", LAUNCHERS[kind], *command)
+    return replace(settings, program=replace(program, target=target, arguments=arguments))
 
 
 def create_conversion_settings(
-    settings: NodeSettings, job_id: str, checks_variables: bool = False
+    settings: NodeSettings, job: JobDescription, *, is_import: bool = False
 ) -> ConversionSettings:
-    """Return what a converter needs of the node's `settings`."""
+    """Return what a converter needs of the node's `settings`, for `job`."""
     program = settings.program
     return ConversionSettings(
-        files=create_server_settings(settings, job_id, 0),
+        files=create_server_settings(settings, job.job_id, 0),
+        environment={**os.environ, **program.variables},
+        input_paths=settings.input_files,
+        input_names=list_input_names(job.identity),
         find_mpi_library=lambda: resolve_libraries(program.target, program.variables).get(
             "libmpi.so.12"
         ),
-        environment={**os.environ, **settings.program.variables},
-        input_paths=settings.input_files,
         token=settings.token,
-        passed_variables=settings.program.passed_variables,
-        checks_variables=checks_variables,
+        passed_variables=program.passed_variables,
+        is_import=is_import,
+        is_state_only=(
+            settings.is_state_only if is_import else Check.UPGRADE in settings.ignored_checks
+        ),
         migration=settings.migration,
     )
 
@@ -181,13 +186,9 @@ def _run_upgrade(
         if source:
             commit, checkpoint = source[0], ReleasedCheckpoint(store, released, source[0])
             earlier = EarlierCommit(commit.checkpoint_id, commit.step, source[1], 0.0)
-            checks_variables = (
-                kind == "python"
-                and Check.UPGRADE not in settings.ignored_checks
-                and not checkpoint.read_without_state(0).variables
-            )
-            conversion = create_conversion_settings(settings, job.job_id, checks_variables)
+            conversion = create_conversion_settings(settings, released)
             converter = get_converter_class(kind)(checkpoint, store, conversion)
+            checks_variables = converter.checks_variables(checkpoint.read_without_state(0))
         description = Upgrade(
             kind=kind,
             source=earlier,

@@ -36,16 +36,19 @@ class ConversionSettings:
     Attributes:
         environment: That of the ranks, with its credentials.
         find_mpi_library: Returns the `libmpi.so.12` that the executable links, if any.
-        checks_variables: As in `Upgrade`.
+        is_import: For `--restart-from`, whose program and inputs may be new.
+        is_state_only: The user accepts the loss of the variables outside `state`.
     """
 
     files: FileServerSettings
     environment: Mapping[str, str]
     input_paths: Sequence[str] = ()
+    input_names: Sequence[str] = ()
     find_mpi_library: Callable[[], Path | None] = lambda: None
     token: str = ""
     passed_variables: Sequence[str] = ()
-    checks_variables: bool = False
+    is_import: bool = False
+    is_state_only: bool = False
     migration: MigrationOptions | None = None
 
 
@@ -73,7 +76,8 @@ class Converter:
             pace(0)
             piece = self.checkpoint.read_without_state(rank)
             self.check_piece(piece)
-            self._check_inputs(piece)
+            if not self.settings.is_import:
+                self._check_inputs(piece)
             return self._create_result(piece, [])
 
         self.check_ranks(map_in_threads(check_rank, range(self.checkpoint.rank_count)))
@@ -101,13 +105,17 @@ class Converter:
     def check_piece(self, piece: PieceReader) -> None:
         """Of `piece.state`, only the index may be defined."""
 
+    def checks_variables(self, piece: PieceReader) -> bool:
+        """Return whether the ranks must stop at a change of a variable, as in `Upgrade`."""
+        return False
+
     def check_ranks(self, results: Sequence[RankResult]) -> None:
         """`results` have only the output files."""
         merge_files(file for result in results for file in result.files)
 
     def iterate_rank_files(self, piece: PieceReader, pace: Pace) -> Iterator[InitialFile]:
         """Yield the files that the rank needs besides its output."""
-        raise NotImplementedError
+        yield from ()
 
     def upload_file(self, name: str, data: Bytes, pace: Pace = lambda _: None) -> InitialFile:
         """Return the file `name` of the import's directory, whose chunks are then durable."""

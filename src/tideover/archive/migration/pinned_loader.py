@@ -125,7 +125,7 @@ class PinnedLoader:
             is_strict=True,
         )
 
-    def restore(self, state: object, data: memoryview) -> None:
+    def restore(self, state: object, data: memoryview, *, is_import: bool) -> None:
         """Load the encoded state `data`, and all else that the piece has of the process."""
         header = self._header
 
@@ -133,13 +133,17 @@ class PinnedLoader:
             self._codec.restore_state(state, data, self._origins, header.identities)
 
         self._origins.constants.restored_values.clear()
-        load_state()
+        refuse_dropped_objects = _import_name("rank.state.changes", "refuse_dropped_objects")
+        with refuse_dropped_objects(state, self._origins, header.signatures * is_import):
+            load_state()
         self._process.restore(header.process)
         section = memoryview(self._variables_path.read_bytes())
-        self._variables.restore(section, load_state, identities=header.variable_identities)
+        self._variables.restore(
+            section, load_state, is_import=is_import, identities=header.variable_identities
+        )
         self._origins.constants.restored_values.clear()
         self._process.restore_streams(header.process)
-        self._open_inputs.restore(header.open_inputs)
+        self._open_inputs.restore(header.open_inputs, is_import=is_import)
 
     def end_step(self, step: int) -> None:
         """Raise an exception if the step has needed a value that the piece lacks."""

@@ -24,6 +24,8 @@ from tideover.store.base import Bytes
 from tideover.store.checkpoints import Pace
 
 _ROOT_NAME = "output"
+# Their steps change only buffers besides `state`, and write those before they read them.
+_STATE_ONLY_EXAMPLES = ("tideover.examples.solver", "tideover.examples.stencil")
 
 
 class PythonConverter(Converter):
@@ -33,13 +35,24 @@ class PythonConverter(Converter):
         return f"{IMPORT_DIRECTORY}/{_ROOT_NAME}"
 
     def check_piece(self, piece: PieceReader) -> None:
-        obstacles = list(list_runtime_obstacles(piece))
-        if not obstacles and any(list_variable_obstacles(piece)) and not self._sources:
+        obstacles = [] if self._omits_variables else list(list_runtime_obstacles(piece))
+        if not obstacles and self._needs_pinned_loader(piece) and not self._sources:
             obstacles = list(list_variable_obstacles(piece))
         if obstacles:
             raise ConversionError(
                 f"has more than `state` in its checkpoint: {', '.join(obstacles[:4])}"
             )
+
+    def checks_variables(self, piece: PieceReader) -> bool:
+        return not (piece.variables or self.settings.is_state_only or self._omits_variables)
+
+    @property
+    def _omits_variables(self) -> bool:
+        is_example = self.checkpoint.job.identity.get("main module") in _STATE_ONLY_EXAMPLES
+        return is_example or (self.settings.is_import and self.settings.is_state_only)
+
+    def _needs_pinned_loader(self, piece: PieceReader) -> bool:
+        return not self._omits_variables and any(list_variable_obstacles(piece))
 
     @functools.cached_property
     def _sources(self) -> bytes:
@@ -58,13 +71,16 @@ class PythonConverter(Converter):
         ]
         record = records.RankRecord(identities=header.identities, open_files=open_files)
         released = ReleasedRank(
-            job_id=job.job_id,
+            job_id=self.settings.files.job_id,
             seed=job.seed,
-            needs_pinned_loader=any(list_variable_obstacles(piece)),
+            needs_pinned_loader=self._needs_pinned_loader(piece),
+            is_import=self.settings.is_import,
+            signatures=header.signatures if self.settings.is_import else b"",
+            kept_keys=("scratch",) * (job.identity.get("main module") in _STATE_ONLY_EXAMPLES),
             generators=header.global_generators,
-            until_result=header.until_result,
+            until_result=None if self.settings.is_import else header.until_result,
             propagates_nan=job.initial_format_version > 1,
-            checks_variables=self.settings.checks_variables,
+            checks_variables=self.checks_variables(piece),
         )
         files: dict[str, Bytes] = {
             records.STATE_NAME: piece.state,

@@ -18,6 +18,7 @@ from typing import Any
 
 import msgspec
 import numpy as np
+import xxhash
 
 from tideover.archive.migration.generators import (
     ReleasedSeeds,
@@ -48,6 +49,8 @@ class ReleasedRank(msgspec.Struct, frozen=True, kw_only=True):
         until_result: The answer of `until` before the piece's step, if the piece has it.
         propagates_nan: `MAX` and `MIN` of objects return a NaN of any rank.
         checks_variables: As in `Upgrade`.
+        signatures: For an import, a hash of each object that the source's state had after step 0.
+        kept_keys: The entries that an example's state has gained since the release.
     """
 
     job_id: str
@@ -57,6 +60,9 @@ class ReleasedRank(msgspec.Struct, frozen=True, kw_only=True):
     propagates_nan: bool
     checks_variables: bool
     needs_pinned_loader: bool
+    is_import: bool
+    signatures: bytes
+    kept_keys: tuple[str, ...]
 
     @property
     def wraps_steps(self) -> bool:
@@ -137,7 +143,11 @@ class _Resumption:
                 f"steps change {', '.join(names[:4])} outside `state`, but the job has resumed "
                 "from a checkpoint of the first release, which has only `state`. Such a variable "
                 "started again from its value after step 0. If that cannot affect the results, "
-                f"resume with {Check.UPGRADE.option}"
+                + (
+                    "start again with --fresh --state-only"
+                    if self.released.is_import
+                    else f"resume with {Check.UPGRADE.option}"
+                )
             )
 
 
@@ -150,7 +160,8 @@ class _ReleasedImport(Import):
         try:
             super().run(advance, state)
         except Exception as error:
-            error.add_note(FINISH_ADVICE)
+            if not self.resumption.released.is_import:
+                error.add_note(FINISH_ADVICE)
             raise
         restore_generators(self.resumption.released.generators)
         if self.resumption.released.checks_variables:
@@ -179,11 +190,47 @@ class _ReleasedImport(Import):
         if loader:
             loader.finish_first_step(advance, state)
 
-    def load_state(self, state: object, data: memoryview, record: RankRecord) -> None:
-        if self.resumption.loader:
-            self.resumption.loader.restore(state, data)
+    def load_state(self, state: Any, data: memoryview, record: RankRecord) -> None:
+        released, loader = self.resumption.released, self.resumption.loader
+        kept_entries = {key: state.pop(key) for key in released.kept_keys}
+        new_objects = [] if loader else self._list_new_objects(state)
+        if loader:
+            loader.restore(state, data, is_import=released.is_import)
         else:
             restore_state(state, data, self._origins, record.identities)
+        for key, value in kept_entries.items():
+            state[key] = value
+        if new_objects:
+            reachable = Variables(state, {}).collect_origins().values
+            for value in new_objects:
+                if reachable.get_label(value) and id(value) not in map(id, _list_objects(state)):
+                    raise ProgramError(
+                        f"a {_describe_type(value)} in the state is new, or had another type or "
+                        "shape in the job of --restart-from, but a variable refers to it. Create "
+                        "it in a step, and reach it only through the state"
+                    )
+
+    def _list_new_objects(self, state: object) -> list[object]:
+        """Return the objects of the state that the source's did not have after step 0."""
+        signatures = set(memoryview(self.resumption.released.signatures).cast("Q"))
+        return [
+            value
+            for value in (_list_objects(state) if signatures else ())
+            if xxhash.xxh3_64_intdigest(
+                _describe_type(value).encode(), self._origins.values.get_label(value)
+            )
+            not in signatures
+        ]
+
+
+def _list_objects(state: object) -> list[object]:
+    record_origins(state, origins := StateOrigins())
+    return list(origins.values.objects.values())
+
+
+def _describe_type(value: object) -> str:
+    is_array = isinstance(value, np.ndarray)
+    return f"{value.dtype.str} {value.shape}" if is_array else type(value).__qualname__  # type: ignore[attr-defined]
 
 
 def _wrap(function: Callable[..., object], original: object) -> Callable[..., object]:

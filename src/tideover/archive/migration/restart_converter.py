@@ -51,6 +51,11 @@ class RestartFileConverter(Converter):
         return f"{RANKS_DIRECTORY}/{0 if self.checkpoint.job.shared_directory else rank}"
 
     def check_job(self, pace: Pace = lambda byte_count: None) -> None:
+        if not self.settings.is_import:
+            self._check_reductions()
+        super().check_job(pace)
+
+    def _check_reductions(self) -> None:
         identity, library = self.checkpoint.job.identity, self.settings.find_mpi_library()
         if self.settings.migration is None:
             raise ConversionError("has saved restart files, with the client or markers")
@@ -65,9 +70,10 @@ class RestartFileConverter(Converter):
         for name, value in _COLLECTIVE_VARIABLES.items():
             if identity.get(name) != value:
                 raise ConversionError(f"has the order of reductions of {name}={identity.get(name)}")
-        super().check_job(pace)
 
     def check_piece(self, piece: PieceReader) -> None:
+        if self.settings.is_import:
+            return
         index = read_restart_index(piece.state)
         if index.is_final:
             raise ConversionError("has saved its last step")
@@ -94,7 +100,6 @@ class RestartFileConverter(Converter):
                 path = os.fsencode(f"{root}/{file.path}")
                 yield InitialFile(path, file.mode, mtime_ns, ranges, b"", first_path or None)
         yield from self._list_inputs(piece, index)
-        assert self.settings.migration is not None
         is_shared = bool(self.checkpoint.job.shared_directory)
         launch = RestartLaunch(
             directory=run_root,
@@ -102,7 +107,7 @@ class RestartFileConverter(Converter):
             waiting_rank_count=self.checkpoint.rank_count if is_shared else 0,
             step=None if index.is_beginning else piece.header.step,
             has_client=self.checkpoint.job.identity.get("--restart-marker") != "set",
-            hook=self.settings.migration.restart_hook,
+            hook=self.settings.migration.restart_hook if self.settings.migration else (),
             restart_paths=[file.path for file in index.files if file.location == "run"],
             tails=[tail for tail in index.tails if tail.write_pattern in ("open", "appended")],
         )
@@ -113,9 +118,12 @@ class RestartFileConverter(Converter):
         rank, job = piece.header.label.rank, self.checkpoint.job
         if job.shared_directory and rank:
             return []
-        names = (re.fullmatch(r"input file \d+ \((.*)\)", key, re.DOTALL) for key in job.identity)
-        states = {match[1]: InputState() for match in names if match}
-        states, root = states if index.inputs is None else index.inputs, self.get_output_root(rank)
+        states, root = (
+            dict.fromkeys(self.settings.input_names, InputState()),
+            self.get_output_root(rank),
+        )
+        if index.inputs is not None and not self.settings.is_import:
+            states = index.inputs
         saved_paths = {file.path for file in self.iterate_output(piece)}
         saved_paths.update(os.fsencode(f"{root}/{file.path}") for file in index.files)
         files = []

@@ -179,8 +179,7 @@ class JobUpgrade:
             published_paths: set[str] = set()
             for rank in ranks:  # Without a receipt, an outdated file would count as the user's.
                 receipts = ReceiptLog(self._store, rank, get_key_scope(job))
-                receipts.refresh()
-                published_paths.update(receipts.announced_versions)
+                published_paths.update(receipts.announced_paths)
                 self._pace(0)
             append_receipt(self._store, job.job_id, dict.fromkeys(published_paths, ANNOUNCED))
             return [converter.convert_rank(rank, self._pace) for rank in ranks]

@@ -26,6 +26,11 @@ def is_released_checkpoint(job: JobDescription, checkpoint_id: str) -> bool:
     return source is not None and parse_epoch(checkpoint_id) <= parse_epoch(source.checkpoint_id)
 
 
+def get_released_identity(job: JobDescription) -> dict[str, str]:
+    """Return the identity that belongs to the job's released checkpoints."""
+    return job.upgrade.identity if job.upgrade else job.identity
+
+
 def get_released_kind(identity: dict[str, str]) -> UpgradeKind:
     """Return how the released job with `identity` was protected."""
     if EXECUTABLE_KEY not in identity:

@@ -5,25 +5,20 @@ array of `Chunk`), then the bytes of those chunks in index order.
 """
 
 import struct
-from collections.abc import Sequence
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 import xxhash
-from msgspec.structs import replace
 
 from tideover.errors import CorruptDataError
 from tideover.store.base import Bytes
 
 SECTION_MAGIC = b"TDOUT\x00\x00\x01"  # The last byte is the format version.
 SECTION_HEADER = struct.Struct("<8sQQ")  # Magic, manifest size, index size.
-MAX_FOLLOWED_LINK_COUNT = 40  # As in Linux.
 
 # A digest is used as a file name and as a store key, so decoding validates it.
 Digest = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 ByteCount = Annotated[int, msgspec.Meta(ge=0)]
-# A step, and the count of its barriers that have been passed. It orders the events of all ranks.
-LogicalTime = tuple[int, int]
 
 
 def compute_digest(data: Bytes) -> str:
@@ -91,37 +86,12 @@ class SymbolicLinkEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     modified_ns: int
 
 
-class Transfers(msgspec.Struct, frozen=True, array_like=True):
-    """The paths that changed their rank after `job.run`. The last rank writes or deletes each.
-
-    Attributes:
-        created_paths: The files that the rank wrote after `job.run`, and no other rank had.
-        written_paths: All that the rank opened for writing after `job.run`.
-    """
-
-    acquired_paths: tuple[str, ...] = ()
-    ceded_paths: tuple[str, ...] = ()
-    created_paths: tuple[str, ...] = ()
-    written_paths: tuple[str, ...] = ()
-
-
-class SetupPaths(msgspec.Struct, frozen=True, array_like=True):
-    """The kind of each path that existed after step 0 of the job `job_id`; see `setup_names`."""
-
-    job_id: str
-    kinds: dict[str, str]
-
-
 class Manifest(msgspec.Struct, frozen=True, array_like=True):
     """The contents of one rank's output directory, sorted by path.
 
     Attributes:
         hard_links: For each further path of a file, its first path. `files` has both.
-        appended_paths: The files that have been opened in append mode.
-        unannounced_directories: Those that were created or removed since the last barrier.
-        transfers: Set only in the manifest that follows the ranks' exit.
         offsets: Where the next write goes, for each file that is open and not in append mode.
-        change_times: When Python code last opened each empty file, or removed an earlier one.
     """
 
     files: tuple[FileEntry, ...] = ()
@@ -130,20 +100,8 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True):
     hard_links: dict[str, str] = {}
     appended_paths: tuple[str, ...] = ()
     unannounced_directories: tuple[str, ...] = ()
-    transfers: Transfers | None = None
+    transfers: Any = None
     offsets: dict[str, int] = {}
-    setup_paths: SetupPaths | None = None
-    change_times: dict[str, LogicalTime] = {}
-
-    def list_published_files(self) -> list[FileEntry]:
-        """Return `files`, and a copy for each symbolic link that leads to one of them."""
-        if not self.symbolic_links:
-            return list(self.files)
-        files = {entry.path: entry for entry in self.files}
-        links = {link.path: link for link in self.symbolic_links}
-        targets = {path: files.get(_resolve_path(path, links) or "") for path in links}
-        copies = (replace(entry, path=path) for path, entry in targets.items() if entry)
-        return [*self.files, *copies]
 
     def list_chunks(self) -> list[ChunkReference]:
         """Return one reference for each distinct digest."""
@@ -152,34 +110,6 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True):
             for reference in entry.list_chunks():
                 references.setdefault(reference.digest, reference)
         return list(references.values())
-
-
-def _resolve_path(path: str, links: dict[str, SymbolicLinkEntry]) -> str | None:
-    """Follow `links`. Return None if they form a cycle or lead out of the output directory."""
-    resolved: list[str] = []
-    remaining, link_count = path.split("/"), 0
-    while remaining:
-        name = remaining.pop(0)
-        if name == "..":
-            if not resolved:
-                return None
-            resolved.pop()
-        elif link := links.get("/".join([*resolved, name])):
-            link_count += 1
-            if link_count > MAX_FOLLOWED_LINK_COUNT or link.target.startswith("/"):
-                return None
-            resolved = [] if link.is_rooted else resolved
-            remaining[:0] = link.target.split("/")
-        elif name not in ("", "."):
-            resolved.append(name)
-    return "/".join(resolved)
-
-
-def encode_section_prefix(encoded_manifest: bytes, inline: Sequence[ChunkReference]) -> bytes:
-    """Return the part of a section that precedes the bytes of the `inline` chunks."""
-    index = msgspec.msgpack.encode([Chunk(item.size, item.digest) for item in inline])
-    header = SECTION_HEADER.pack(SECTION_MAGIC, len(encoded_manifest), len(index))
-    return header + encoded_manifest + index
 
 
 class OutputSection:

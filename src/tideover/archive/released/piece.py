@@ -97,11 +97,5 @@ class PieceReader:
         self.state = buffer[: self.header.state_bytes]
 
 
-def encode_trailer(header: PieceHeader) -> bytes:
-    """Return the part of a piece that follows its output section."""
-    encoded = msgspec.msgpack.encode(header)
-    return encoded + _SUFFIX.pack(_MAGIC, len(encoded))
-
-
 def _align(byte_count: int) -> int:
     return round_up(byte_count, _ALIGNMENT)
