@@ -3,6 +3,12 @@
 #include <fenv.h>
 #include <math.h>
 #include <mpi.h>
+#ifdef MPI_H_ABI /* The standard ABI has only the new names of the conversions. */
+#define MPI_Comm_c2f MPI_Comm_toint
+#define MPI_Comm_f2c MPI_Comm_fromint
+#define MPI_Type_c2f MPI_Type_toint
+#define MPI_Type_f2c MPI_Type_fromint
+#endif
 #include <stddef.h>
 #include <stdio.h>
 #include <stdlib.h>

@@ -82,7 +82,7 @@ def find_handled_code(context: Context) -> int | None:
 def refuse_call(context: Context, description: bytes) -> Fatal:
     return Fatal(
         f"Rank {context.call.rank} called {description.decode()}, which tideover does not "
-        f"support. docs/mpi-routines.md lists the supported routines."
+        f"support. docs/mpi.md lists the supported routines."
     )
 
 
