@@ -82,6 +82,14 @@ def test_routine_that_is_imported_and_never_called_stops_nothing(library, tmp_pa
     assert run_ranks([build_statements(library, tmp_path, statements)], 2) == ["done\n"] * 2
 
 
+@use_libraries(MPICH_5)
+def test_shared_window_of_several_groups_stops_the_job(library, tmp_path):
+    statements = """MPI_Win window; void *base;
+        MPI_Win_allocate_shared(8, 1, MPI_INFO_NULL, world, &base, &window)"""
+    with pytest.raises(RankError, match=r"MPI_ERR_RMA_SHARED\. The ranks are in several groups"):
+        run_ranks([build_statements(library, tmp_path, statements)], 2, 1)
+
+
 @use_libraries(OPEN_MPI_5)
 def test_handle_that_the_rank_does_not_need_may_be_any_address(library, tmp_path):
     statements = """int ranks[2];

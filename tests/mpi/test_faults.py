@@ -2,11 +2,14 @@
 
 import sys
 
+import pytest
+
 from tests.mpi.harness import PROGRAMS
 
 
-def test_objects_and_an_open_file_are_restored(sandbox_job):
-    sandbox_job.add_input("model.py", (PROGRAMS / "lasting_objects.py").read_bytes())
+@pytest.mark.parametrize("name", ["lasting_objects.py", "coupled_model.py"])
+def test_objects_and_an_open_file_are_restored(sandbox_job, name):
+    sandbox_job.add_input("model.py", (PROGRAMS / name).read_bytes())
     sandbox_job.start(2, 2, "model.py")
 
     sandbox_job.run_through_faults()

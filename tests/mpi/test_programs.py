@@ -13,6 +13,7 @@ from tests.mpi.harness import (
     PROGRAMS,
     STANDARD_ABI,
     build_program,
+    build_statements,
     run_reference,
     use_libraries,
 )
@@ -68,10 +69,11 @@ def test_fortran_program(library, binding, tmp_path):
 
 
 @pytest.mark.parametrize("binding", ["USE_MPI", "USE_MPI_F08"])
+@pytest.mark.parametrize("name", ["objects.F90", "windows.F90"])
 @use_libraries(MPICH_4, OPEN_MPI_5)
-def test_objects_of_fortran(library, binding, tmp_path):
+def test_objects_of_fortran(library, binding, name, tmp_path):
     options = f"-D{binding}", "-fallow-argument-mismatch"
-    executable = build_program(library, PROGRAMS / "objects.F90", tmp_path, *options)
+    executable = build_program(library, PROGRAMS / name, tmp_path, *options)
     compare_with_library(library, [executable], 2, tmp_path)
 
 
@@ -126,6 +128,15 @@ def test_python_program_whose_engines_are_replaced(library, name, rank_count, tm
 def test_calls_of_the_manual(library, rank_count, tmp_path):
     command = [sys.executable, PROGRAMS / "python_calls.py"]
     compare_with_library(library, command, rank_count, tmp_path)
+
+
+@use_libraries(MPICH_5)
+def test_application_index_comes_from_the_environment(library, tmp_path):
+    statements = (
+        "int *index; MPI_Comm_get_attr(world, MPI_APPNUM, &index, &value); putchar(48 + *index)"
+    )
+    executable = build_statements(library, tmp_path, statements)
+    assert run_ranks([executable], 1, environment={"TIDEOVER_MPI_APPNUM": "2"}) == ["2"]
 
 
 @use_libraries(MPICH_5)
