@@ -1,133 +1,81 @@
-"""Checks the verdict for recorded jobs, without processes."""
+"""The verdict for given results of the runs."""
+
+import dataclasses
+from types import SimpleNamespace
 
 import pytest
 
 from tideover.protocol.records import Outcome
-from tideover.rank.verification.messages import Observation
-from tideover.verify.record import IgnoredNames, JobRecord, Sample
-from tideover.verify.schedules import choose_checkpoint_step
+from tideover.verify.printed_lines import describe_first_difference
+from tideover.verify.result import IgnoredNames, Result
 from tideover.verify.verdict import Verifier
 
-STEP_COUNT = 12
+FAILED = Outcome("failed", "rank 1 failed")
 
 
-def create_record(states=None, lines=(), restored_step=None, **fields):
-    """Return one rank's job, in which a fault precedes step 6. `states` overrides by step."""
-    samples = [
-        Sample(
-            int(step >= 6 and "faults" in fields),
-            0,
-            step == restored_step,
-            Observation(step, False, (states or {}).get(step, {"state['u']": step}), {}, {}, {}),
-        )
-        for step in range(STEP_COUNT + 1)
-    ]
-    return JobRecord(
-        **{"outcome": Outcome("finished"), **fields},
-        samples=samples,
-        final_observations={0: samples[-1].observation},
-        lines={(0, STEP_COUNT): [line.encode() for line in lines]},
+def create_result(**changes):
+    result = Result(Outcome("finished"), 20, files={"a/b.nc": "1"}, faults=["a takeover"])
+    return dataclasses.replace(result, **changes)
+
+
+def get_verdict(faulted, reference=None, repetition=None, patterns=()):
+    runner = SimpleNamespace(
+        run_reference=lambda: reference or create_result(),
+        run_with_faults=lambda _: faulted,
+        run_repetition=lambda _: repetition or reference or create_result(),
     )
-
-
-def create_faulted(**fields):
-    return create_record(faults=["a fault"], **fields)
-
-
-def get_result(faulted, reference=None, repetition=None, ignored=()):
-    class Runner:
-        def run_reference(self, step_count):
-            return reference or create_record()
-
-        def run_with_faults(self, step_count):
-            return faulted
-
-        def run_repetition(self, step_count, ranks_by_step):
-            return repetition or reference or create_record()
-
-    verdict = Verifier(Runner(), IgnoredNames(ignored), lambda text: None).verify(None)
-    return "\n".join([f"{verdict.result}: {verdict.summary}", *verdict.details])
+    return Verifier(runner, IgnoredNames(patterns), lambda _: None).verify(is_state_only=False)
 
 
 def test_missing_fault_is_never_safe():
-    assert get_result(create_faulted()).startswith("safe")
-    faulted = create_faulted(schedule_problem="the job ended after 1 of 3 faults")
-    assert get_result(faulted) == "not verified: the job ended after 1 of 3 faults"
+    assert get_verdict(create_result()).result == "safe"
+    assert get_verdict(create_result(problem="it ended after 2 faults")).result == "not verified"
 
 
-def test_short_program_is_never_safe():
-    reference = create_record()
-    reference.final_observations[0] = reference.samples[9].observation
-    assert get_result(None, reference).startswith("not verified: the program ended after 9 steps")
+def test_program_without_results_is_never_safe():
+    assert get_verdict(create_result(files={}), create_result(files={})).result == "not verified"
 
 
 def test_failure_after_a_fault_is_not_safe():
-    faulted = create_faulted(outcome=Outcome("failed", "KeyError"))
-    assert get_result(faulted) == "not safe: the program failed after a fault.\nKeyError"
+    verdict = get_verdict(create_result(outcome=FAILED))
+    assert verdict == ("not safe", "the job failed after a takeover.", ["rank 1 failed"])
 
 
 def test_failure_after_truncation_is_not_verified():
-    reference = create_record(outcome=Outcome("failed", "rank 0 failed after job.run: KeyError"))
-    assert get_result(None, reference).startswith("not verified: the program failed after it was")
+    reference = create_result(outcome=FAILED, is_truncated=True)
+    assert get_verdict(create_result(), reference).result == "not verified"
 
 
-def test_incomplete_load_is_named():
-    result = get_result(create_faulted(states={6: {}}, restored_step=6))
-    assert "rank 0, after the restore at step 6: state['u'] is missing\nload_state_dict()" in result
-
-
-def test_difference_that_recurs_without_faults_is_not_blamed_on_them():
-    result = get_result(
-        create_faulted(states={7: {"state['u']": -1}}),
-        repetition=create_record(states={9: {"state['u']": -2}}),
-    )
-    assert "not deterministic.\nFirst difference: rank 0, in step 8: state['u']" in result
+def test_difference_is_blamed_on_the_faults_only_if_it_does_not_recur_without_them():
+    changed = create_result(files={"a/b.nc": "2"})
+    assert get_verdict(changed).summary == "the results differ after the faults."
+    assert "not deterministic" in get_verdict(changed, repetition=changed).summary
 
 
 @pytest.mark.parametrize(
-    ("steps", "expected"),
-    [([0, 1, 2], "safe"), ([0, 1, 2, 3], "in set-up"), ([1], "in step 0"), ([0, 2], "in step 1")],
+    ("pattern", "expected"), [("a", "safe"), ("*.nc", "safe"), ("a/b", "not safe")]
 )
-def test_only_initial_contents_may_be_overwritten(steps, expected):
-    result = get_result(create_faulted(states={step: {"state['u']": -1} for step in steps}))
-    assert result.startswith("safe") if expected == "safe" else expected in result
+def test_ignored_names(pattern, expected):
+    reference = create_result(files={"a/b.nc": "1", "c": "1"})
+    faulted = create_result(files={"a/b.nc": "2", "c": "1"})
+    assert get_verdict(faulted, reference, patterns=[pattern]).result == expected
+
+
+def test_other_printed_line_is_not_safe():
+    reference, faulted = (create_result(lines={0: [text]}) for text in (b"sum 1", b"sum 2"))
+    assert "rank 0 printed 'sum 2', expected 'sum 1'" in get_verdict(faulted, reference).details[0]
+    assert get_verdict(faulted, reference, patterns=["stdout"]).result == "safe"
 
 
 @pytest.mark.parametrize(
-    ("patterns", "is_safe"),
+    ("actual", "is_equal"),
     [
-        (['state["u"]', "*.log"], True),
-        (["state", "logs"], True),
-        (["state['u']"], False),
-        (["sta", "log"], False),
-        (["state", "logs/0"], False),
+        ([b"sum 5 took 0.3"], True),
+        ([b"sum 6 took 0.3"], False),
+        ([], False),
+        ([b"sum 5 took 0.1"] * 2, False),
     ],
 )
-def test_ignored_names(patterns, is_safe):
-    faulted = create_faulted(states={7: {"state['u']": -1}}, files={"logs/0.log": "1"})
-    assert get_result(faulted, ignored=patterns).startswith("safe") == is_safe
-
-
-@pytest.mark.parametrize(
-    ("reference", "repetition", "faulted", "expected"),
-    [
-        (["sum 4 in 0.1 s"], ["sum 4 in 0.7 s"], ["sum 4 in 10.2 s"], "safe"),
-        (["sum 4 in 0.1 s"], ["sum 4 in 0.7 s"], ["sum 5 in 0.1 s"], "printed 'sum 5 in 0.1 s'"),
-        (["t 1", "t 2"], ["t 1", "t 3"], ["t 2", "t 2"], "safe"),
-        (["busy 1", "end"], ["end"], ["busy 2", "busy 3", "end"], "safe"),
-        (["end"], ["end"], [], "after job.run: printed nothing, expected 'end'"),
-    ],
-)
-def test_printed_lines(reference, repetition, faulted, expected):
-    result = get_result(
-        create_faulted(lines=faulted),
-        create_record(lines=reference),
-        create_record(lines=repetition),
-    )
-    assert result.startswith("safe") if expected == "safe" else expected in result
-
-
-def test_checkpoint_step_avoids_round_numbers():
-    step = choose_checkpoint_step(range(100, 200))
-    assert all(step % period and (step - 1) % period for period in (3, 4, 5, 7))
-    assert (step - 1) % 2
+def test_only_numbers_that_vary_without_faults_are_exempt(actual, is_equal):
+    expected, repeated = {0: [b"sum 5 took 0.1"]}, {0: [b"sum 5 took 0.2"]}
+    assert (describe_first_difference(expected, repeated, {0: actual}) is None) == is_equal

@@ -26,6 +26,7 @@ from tideover.cli import (
     run,
     status,
     store,
+    verify,
 )
 from tideover.cli.options import PROGRAM_CONTEXT
 from tideover.console import print_message
@@ -41,6 +42,7 @@ app.command("demo")(demo.run_demo)
 app.command("run", context_settings=PROGRAM_CONTEXT)(run.run_program)
 app.command("agent", context_settings=PROGRAM_CONTEXT)(agent.start_agent)
 app.command("migrate", context_settings=PROGRAM_CONTEXT)(migrate.migrate_job)
+app.command("verify", context_settings=PROGRAM_CONTEXT)(verify.verify_program)
 app.command("doctor")(doctor.diagnose_machine)
 app.command("status")(status.show_status)
 app.command("logs")(logs.show_logs)

@@ -1,0 +1,1 @@
+"""Runs a program with and without faults, and compares what it leaves."""
