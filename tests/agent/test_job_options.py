@@ -18,13 +18,13 @@ def store(tmp_path):
     return open_store(str(tmp_path), "job")
 
 
-def join(store, *, is_job_alive, is_divergence_fatal=True, **changes):
+def join(store, *, is_job_alive, **changes):
     def elect_leader():
         if is_job_alive:
             log = CommitLog(store)
             log.append(log.read_tail().with_leader(Leader((1, 0), "other", "127.0.0.1:1")))
 
-    node = replace(create_settings().node, is_divergence_fatal=is_divergence_fatal)
+    node = create_settings().node
     parameters = replace(node.parameters, **{"failure_timeout_seconds": 0.1, **changes})
     check_job_options(store, replace(node, parameters=parameters), elect_leader)
 
@@ -40,8 +40,6 @@ def join(store, *, is_job_alive, is_divergence_fatal=True, **changes):
         ({"step_timeout_seconds": 5}, "--step-timeout"),
         ({"pack_delay_seconds": None}, "--pack-delay.*never"),
         ({"flush_bytes_per_second": 5}, "--flush-bandwidth"),
-        ({"takeover_method": "live"}, "--takeover"),
-        ({"is_divergence_fatal": False}, "--ignore-divergence"),
     ],
 )
 def test_other_value_is_refused_while_the_job_runs(store, changes, expected_message):

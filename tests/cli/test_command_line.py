@@ -4,7 +4,7 @@ import pytest
 
 from tests.harness.commands import PYTHON
 from tideover.cli.layout import resolve_layout
-from tideover.cli.removed import REMOVED_CHECKS, REMOVED_OPTIONS
+from tideover.cli.removed import REMOVED_CHECKS, REMOVED_FLAGS, REMOVED_OPTIONS
 from tideover.errors import ConfigurationError
 
 PROGRAM = """
@@ -22,6 +22,8 @@ open(f"result_{comm.rank}", "w").write(f"{comm.allreduce(1)} {os.environ.get('AP
         ((0, 3, 0), (3, 3, 1)),
         ((0, 0, 4), (8, 2, 4)),
         ((1, 0, 0), (1, 1, 1)),
+        ((7, 0, 0), (7, 2, 4)),
+        ((5081, 0, 48), (5081, 106, 48)),
         ((8, 0, 0), (8, 2, 4)),
         ((8, 4, 0), (8, 4, 2)),
         ((8, 0, 1), (8, 8, 1)),
@@ -44,7 +46,14 @@ def test_contradictory_layout_is_refused(given):
     [
         ("-n", 4, PYTHON, "model.py"),
         ("-np", 4, "model.py"),
-        ("--nodes", 2, "--ranks-per-node", 2, "--exec", PYTHON, "model.py"),
+        (
+            "--ranks-per-node=2",
+            "--takeover=live",
+            "--shared-directory=.",
+            "--exec",
+            PYTHON,
+            "model.py",
+        ),
         ("-n", 4, "-m", "model"),
     ],
     ids=["command", "script", "released", "module"],
@@ -79,7 +88,10 @@ def test_job_without_files_names_no_output_directory(job):
 
 @pytest.mark.parametrize(
     "option",
-    [*((name, "x") for name in REMOVED_OPTIONS), ("--ignore-check", REMOVED_CHECKS[0])],
+    [
+        *((name,) if name in REMOVED_FLAGS else (name, "x") for name in REMOVED_OPTIONS),
+        ("--ignore-check", REMOVED_CHECKS[0]),
+    ],
     ids=lambda option: option[0],
 )
 def test_removed_option_names_its_upgrade_step(run_command, tmp_path, option):

@@ -26,4 +26,4 @@ def test_status_names_the_option_that_a_permanent_failure_needs(tmp_path, is_per
     tail = replace(tail, failure=JobFailure("cause", is_permanent))
     log.append(tail.with_outcome(Outcome("failed", "cause")))
     text = format_status("job", read_stored_status(store))
-    assert ("--ignore-divergence" in text) == is_permanent
+    assert ("--fresh" in text) == is_permanent

@@ -90,8 +90,7 @@ class Agent:
         description = NodeDescription(
             settings.node_id, address, settings.failure_domain, os.getpid()
         )
-        parameters = replace(settings.parameters, is_divergence_fatal=settings.is_divergence_fatal)
-        self._node = Node(description, parameters, settings.start_index)
+        self._node = Node(description, settings.parameters, settings.start_index)
         self._idleness = IdleDetector(self._node, settings.parameters)
         self._ticker = Ticker(settings.parameters.idle_period_seconds)
         self._heartbeat_period = PeriodCounter()

@@ -103,7 +103,6 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     memory_share: float = 1.0
     link_bytes_per_second: float | None = None
     start_index: int | None = None
-    is_divergence_fatal: bool = True
     may_bind: bool = True
     ignored_checks: frozenset[Check] = frozenset()
     is_local_node: bool = False  # Its launcher has checked this machine's software.
@@ -124,7 +123,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def machine_rank_count(self) -> int:
         """The number of the job's ranks that share this machine."""
-        return self.parameters.group_size * (self.parameters.group_count if self.is_loopback else 1)
+        return self.parameters.rank_count if self.is_loopback else self.parameters.group_size
 
     @property
     def piece_count(self) -> int:

@@ -69,7 +69,7 @@ def write_initial_commit(
     tables, checkpoints = InitialTables(settings, files), CheckpointStore(store, job.job_id)
 
     def write_bundle(group: int) -> list[PieceEntry]:
-        ranks = range(group * job.group_size, (group + 1) * job.group_size)
+        ranks = job.list_ranks(group)
         positions = [LinePosition(0, (partial_lines or {}).get(rank, b"")) for rank in ranks]
         state = GroupState(
             is_launched=False,
@@ -81,11 +81,11 @@ def write_initial_commit(
         create_label = functools.partial(PieceLabel, job.job_id, checkpoint_id, group)
         pieces = [
             _encode_piece(create_label(index), step, {} if index else sections)
-            for index in range(len(ranks))
+            for index in range(job.group_size)
         ]
         snapshot = tables.create_snapshot(group, input_scope)
         buffer = memoryview(bytearray(snapshot.byte_bound))
-        pieces.append(buffer[: snapshot.write(buffer, create_label(len(ranks)), step)])
+        pieces.append(buffer[: snapshot.write(buffer, create_label(job.group_size), step)])
         entries = [PieceEntry(len(piece), compute_piece_digest(piece)) for piece in pieces]
         for index, (piece, entry) in enumerate(zip(pieces, entries, strict=True)):
             key = (checkpoint_id, group)

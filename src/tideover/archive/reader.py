@@ -49,7 +49,7 @@ class StoredJob:
         if description is None:
             raise ConfigurationError(f"the store {location} holds no job named {name!r}")
         self.description: JobDescription = description
-        self.rank_count = description.group_count * description.group_size
+        self.rank_count = description.rank_count
 
     def list_existing_commits(self) -> list[Commit]:
         """Return the readable commits that `tideover clean` has left, highest step first."""
@@ -149,8 +149,7 @@ class CheckpointReader:
 
     def list_ranks(self, group: int) -> range:
         """Return the ranks of `group`."""
-        size = self.job.description.group_size
-        return range(self.job.rank_count)[group * size : (group + 1) * size]
+        return self.job.description.list_ranks(group)
 
     def get_piece_size(self, rank: int) -> int:
         """Return the bytes of a rank's piece."""

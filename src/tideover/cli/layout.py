@@ -23,20 +23,16 @@ def resolve_layout(rank_count: int, node_count: int, ranks_per_node: int) -> Lay
         node_count, ranks_per_node = node_count or DEFAULT_NODE_COUNT, ranks_per_node or 1
         rank_count = node_count * ranks_per_node
     elif not (node_count or ranks_per_node):
-        counts = range(min(rank_count, DEFAULT_NODE_COUNT), rank_count + 1)
-        node_count = next(
-            count
-            for count in counts
-            if rank_count % count == 0 and rank_count // count <= MAX_RANKS_PER_NODE
-        )
+        node_count = max(min(rank_count, DEFAULT_NODE_COUNT), -(-rank_count // MAX_RANKS_PER_NODE))
     ranks_per_node = ranks_per_node or -(-rank_count // node_count)
     node_count = node_count or -(-rank_count // ranks_per_node)
     if ranks_per_node > MAX_RANKS_PER_NODE:
         raise ConfigurationError(
             f"--ranks-per-node {ranks_per_node} exceeds the limit of {MAX_RANKS_PER_NODE}"
         )
-    if node_count * ranks_per_node != rank_count:
+    if not 0 <= node_count * ranks_per_node - rank_count < ranks_per_node:
         raise ConfigurationError(
-            f"-n {rank_count} does not fit --nodes {node_count} --ranks-per-node {ranks_per_node}"
+            f"-n {rank_count} does not fit --nodes {node_count} --ranks-per-node {ranks_per_node}: "
+            "each node but the last must be full, and the last needs a rank"
         )
     return Layout(rank_count, node_count, ranks_per_node)

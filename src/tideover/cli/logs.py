@@ -54,7 +54,7 @@ def show_logs(
     from tideover.store.rank_logs import RankLogReader
 
     _, client = open_job(store, job, token_file)
-    rank_count = client.job.group_count * client.job.group_size
+    rank_count = client.job.rank_count
     if rank and max(rank) >= rank_count:
         raise ConfigurationError(f"--rank {max(rank)}: the job has the ranks 0 to {rank_count - 1}")
     start_time = 0.0 if since is None else max(0.0, time.time() - since)

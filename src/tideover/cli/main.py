@@ -28,7 +28,7 @@ from tideover.cli import (
     store,
     verify,
 )
-from tideover.cli.options import PROGRAM_CONTEXT
+from tideover.cli.options import ProgramCommand
 from tideover.console import print_message
 from tideover.errors import TideoverError
 
@@ -39,10 +39,10 @@ app = typer.Typer(
     rich_markup_mode=None,
 )
 app.command("demo")(demo.run_demo)
-app.command("run", context_settings=PROGRAM_CONTEXT)(run.run_program)
-app.command("agent", context_settings=PROGRAM_CONTEXT)(agent.start_agent)
-app.command("migrate", context_settings=PROGRAM_CONTEXT)(migrate.migrate_job)
-app.command("verify", context_settings=PROGRAM_CONTEXT)(verify.verify_program)
+app.command("run", cls=ProgramCommand)(run.run_program)
+app.command("agent", cls=ProgramCommand)(agent.start_agent)
+app.command("migrate", cls=ProgramCommand)(migrate.migrate_job)
+app.command("verify", cls=ProgramCommand)(verify.verify_program)
 app.command("doctor")(doctor.diagnose_machine)
 app.command("status")(status.show_status)
 app.command("logs")(logs.show_logs)

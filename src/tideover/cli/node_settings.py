@@ -17,7 +17,7 @@ from tideover.agent.startup.preflight import (
 from tideover.agent.startup.program import STORE_NAME, get_default_job_name
 from tideover.archive.migration.options import decode_migration_options
 from tideover.cli.options import JobOptions
-from tideover.cli.program_options import create_program
+from tideover.cli.program_options import create_program, is_encodable
 from tideover.console import print_message
 from tideover.errors import ConfigurationError
 from tideover.protocol.parameters import DEFAULT_STEP_TIMEOUT_SECONDS, Parameters
@@ -58,6 +58,7 @@ def create_parameters(
     return Parameters(
         group_count=options.nodes,
         group_size=options.ranks_per_node,
+        missing_rank_count=options.nodes * options.ranks_per_node - options.rank_count,
         replica_count=options.replicas,
         checkpoint_interval_seconds=options.checkpoint_interval,
         store_interval_seconds=options.store_interval,
@@ -84,21 +85,16 @@ def create_node_settings(
 
     The caller sets the node's id, failure domain and own directories.
     """
-    arguments = options.command[1:]
-    for argument in (*options.command, *(options.passed_variables or ())):
+    for argument in options.command:
         if not is_encodable(argument):
             raise ConfigurationError(f"the program argument {argument!r} is not valid UTF-8")
-    if ":" in arguments[:-1]:
-        raise ConfigurationError(
-            "the argument ':' makes mpiexec start a second program, which tideover does not "
-            "support: all ranks run one command. If the program itself needs ':', pass it in a "
-            "longer argument such as --separator=:"
-        )
     for pattern in options.ignored_files or ():
         if not (pattern and is_encodable(pattern)):
             raise ConfigurationError(f"--ignore-file needs a path in valid UTF-8, not {pattern!r}")
     if options.takeover == "live":
         print_message("--takeover live has no effect: a takeover stops the ranks for its copy")
+    if options.shared_directory:
+        print_message("--shared-directory has no effect: all ranks share one run directory")
     program = create_program(options)
     for path in options.input_files or ():
         store, directory = Path(resolve_location(options.store)), path.resolve()
@@ -124,7 +120,6 @@ def create_node_settings(
         failure_domain="",
         notice_seconds=options.notice,
         work_directory=select_work_directory(),
-        is_divergence_fatal=not options.ignore_divergence,
         may_bind=options.bind_to == "core",
         ignored_checks=frozenset(options.ignored_checks or ()),
         ignored_files=tuple(options.ignored_files or ()),
@@ -167,11 +162,6 @@ def _read_output_umask(options: JobOptions) -> int | None:
         )
     os.umask(umask := os.umask(0o077))
     return umask
-
-
-def is_encodable(text: str) -> bool:
-    """Return whether `text` is free of the surrogates that stand for undecodable bytes."""
-    return not any("\ud800" <= character <= "\udfff" for character in text)
 
 
 def prepare_directory(path: Path | None, option_name: str) -> str | None:

@@ -12,17 +12,28 @@ from pathlib import Path
 from typing import Annotated, Any, Literal
 
 import typer
+from typer.core import TyperCommand
 
 from tideover import units
 from tideover.checks import Check
+from tideover.cli.commands import split_commands
 from tideover.cli.layout import resolve_layout
-from tideover.cli.removed import REMOVED_CHECKS, REMOVED_OPTIONS, describe_removal
+from tideover.cli.removed import REMOVED_CHECKS, REMOVED_FLAGS, REMOVED_OPTIONS, describe_removal
 from tideover.errors import ConfigurationError
-from tideover.protocol.parameters import TakeoverMethod
 
 DEFAULT_STORE = "./tideover-store"
-# Option parsing ends at the first argument that is not an option, and the rest is the program's.
-PROGRAM_CONTEXT = {"allow_interspersed_args": False}
+
+
+class ProgramCommand(TyperCommand):
+    """A command that runs a program. Typer cannot declare a repeatable option with two values."""
+
+    allow_interspersed_args = False  # The words from the program's name on are the program's.
+
+    def __init__(self, *arguments: Any, **keywords: Any) -> None:
+        super().__init__(*arguments, **keywords)
+        for parameter in self.params:
+            if "-env" in parameter.opts:
+                parameter.nargs = 2
 
 
 def create_option(
@@ -141,13 +152,15 @@ class JobOptions:
     """The arguments and options of both `run` and `agent`. Durations are in seconds.
 
     `rank_count`, `nodes` and `ranks_per_node` are derived from each other where they are 0.
+    `rank_count` includes the ranks of the commands after a colon.
     """
 
     command: Annotated[
         list[str],
         typer.Argument(
             metavar="PROGRAM [ARGS]",
-            help="An executable, a command or a Python script, and its arguments.",
+            help="An executable, a command or a Python script, and its arguments. "
+            "`: -n COUNT PROGRAM [ARGS]` adds ranks of another program.",
         ),
     ]
     is_module: Annotated[
@@ -283,23 +296,10 @@ class JobOptions:
             show_default="10m, doubled at each retry",
         ),
     ] = None
-    takeover: Annotated[
-        TakeoverMethod,
-        typer.Option(
-            hidden=True,
-            case_sensitive=False,
-        ),
-    ] = "auto"
     bind_to: Annotated[
         Literal["core", "none"],
         typer.Option(help="Whether each rank gets a core of its own.", case_sensitive=False),
     ] = "core"
-    # Off by default, since a divergence usually means a wrong result. It lets a job resume whose
-    # difference is known to be harmless. See journal/promise-check.md.
-    ignore_divergence: Annotated[
-        bool,
-        typer.Option("--ignore-divergence", help="Go on if a repeated step gives another state."),
-    ] = False
     ignored_checks: Annotated[
         list[Check] | None,
         create_option(
@@ -370,9 +370,14 @@ class JobOptions:
             show_default="10m",
         ),
     ] = 600.0
-    uses_sandbox: Annotated[bool, typer.Option("--sandbox", hidden=True)] = False
     # `migrate` sets this to its `MigrationOptions`, as JSON.
     migration: Annotated[str | None, typer.Option(hidden=True)] = None
+    # What these promised always holds, or has one method left. A released job's command has them.
+    takeover: Annotated[
+        Literal["auto", "copy", "live"], typer.Option(hidden=True, case_sensitive=False)
+    ] = "auto"
+    shared_directory: Annotated[Path | None, typer.Option(hidden=True)] = None
+    uses_sandbox: Annotated[bool, typer.Option("--sandbox", hidden=True)] = False
     job_directories: Annotated[
         list[Path] | None,
         typer.Option(
@@ -389,6 +394,14 @@ class JobOptions:
             metavar="NAME[=VALUE]",
             help="Give the ranks this variable, even if it holds a credential. Repeatable.",
         ),
+    ] = None
+    variable_pairs: Annotated[
+        list[Any] | None,
+        create_option("NAME VALUE", str, "Set a variable for the first program only.", "-env"),
+    ] = None
+    working_directory: Annotated[
+        str | None,
+        typer.Option("-wdir", "--wdir", metavar="PATH", help="Where the first program starts."),
     ] = None
     may_reset_connections: Annotated[
         bool,
@@ -414,8 +427,11 @@ def add_job_options(command: Callable[..., None]) -> Callable[..., None]:
     @functools.wraps(command)
     def run_command(**arguments: Any) -> None:
         for option, parameter in zip(REMOVED_OPTIONS, removed, strict=True):
-            if arguments.pop(parameter.name) is not None:
+            if arguments.pop(parameter.name):
                 raise ConfigurationError(describe_removal(option, REMOVED_OPTIONS[option]))
+        if further := split_commands(arguments["command"])[1:]:
+            further_count = sum(item.rank_count for item in further)
+            arguments["rank_count"] = (arguments["rank_count"] or 1) + further_count
         command(JobOptions(**{name: arguments.pop(name) for name in shared}), **arguments)
 
     set_parameters(run_command, [*shared.values(), *own, *removed])
@@ -427,7 +443,9 @@ def _create_removed_parameter(option: str) -> inspect.Parameter:
         option.removeprefix("--").replace("-", "_"),
         inspect.Parameter.KEYWORD_ONLY,
         default=None,
-        annotation=Annotated[list[str] | None, typer.Option(option, hidden=True)],
+        annotation=Annotated[
+            bool if option in REMOVED_FLAGS else list[str] | None, typer.Option(option, hidden=True)
+        ],
     )
 
 

@@ -4,16 +4,19 @@ import os
 import shutil
 import stat
 import sys
+from itertools import chain
 from pathlib import Path
 
 from tideover.agent.startup.executable import is_python
-from tideover.agent.startup.program import Program
+from tideover.agent.startup.program import FurtherCommand, Program
+from tideover.cli.commands import CommandText, split_commands
 from tideover.cli.options import JobOptions
 from tideover.errors import ConfigurationError
 from tideover.forwarding.build import build_libraries as build_forwarding_libraries
 from tideover.job_token import get_default_token_file
 from tideover.mpi.service import build_libraries
 from tideover.sandbox.machine import check_machine
+from tideover.supervisor.messages import RankCommand
 
 _ELF_MAGIC = b"\x7fELF"
 _LAUNCHERS = ("mpiexec", "mpirun", "srun")
@@ -28,50 +31,74 @@ _KEY_FILES = {
 
 def create_program(options: JobOptions) -> Program:
     """Return the command of each rank, if this machine can run it."""
-    target, *arguments = _resolve_command(options)
+    first, *further = split_commands(options.command)
+    first.variables = [f"{name}={value}" for name, value in options.variable_pairs or ()]
+    first.working_directory = options.working_directory
+    if options.is_module and options.is_executable:
+        raise ConfigurationError("-m cannot be combined with --exec")
+    command, *commands = (
+        _create_command(text, index, options) for index, text in enumerate([first, *further])
+    )
     for directory in options.job_directories or ():
         if not directory.is_dir():
             raise ConfigurationError(f"--job-directory {directory} is not a directory")
-    variables = [item.partition("=") for item in options.passed_variables or ()]
-    if not all(name for name, *_ in variables):
-        raise ConfigurationError("-x needs NAME or NAME=VALUE")
     if problems := check_machine():
         raise ConfigurationError("\n".join(problem.describe() for problem in problems))
     build_libraries()
+    exported = chain(options.passed_variables or (), *(text.variables for text in further))
     build_forwarding_libraries()
     return Program(
-        target=target,
-        arguments=tuple(arguments),
+        target=command.words[0],
+        arguments=command.words[1:],
+        variables=command.variables,
+        working_directory=command.working_directory,
+        further_commands=tuple(
+            FurtherCommand(item, text.rank_count)
+            for item, text in zip(commands, further, strict=True)
+        ),
         launch_directory=os.getcwd(),
         job_directories=tuple(map(os.path.realpath, options.job_directories or ())),
         secret_paths=_list_secret_paths(options.token_file),
-        passed_variables=tuple(name for name, *_ in variables),
-        variables={name: value for name, separator, value in variables if separator},
+        passed_variables=tuple(item for item in exported if "=" not in item),
         may_reset_connections=options.may_reset_connections,
         stdin_path=locate_stdin(),
     )
 
 
-def _resolve_command(options: JobOptions) -> list[str]:
-    """A Python script or module runs on this interpreter."""
-    name, *arguments = options.command
-    if options.is_module:
-        if options.is_executable:
-            raise ConfigurationError("-m cannot be combined with --exec")
-        return [sys.executable, "-m", *options.command]
-    if os.path.basename(name).partition(".")[0] in _LAUNCHERS:
+def _create_command(text: CommandText, index: int, options: JobOptions) -> RankCommand:
+    """The `-x` before the first program applies to all, and `-m` and `--exec` only to that one."""
+    items = [item.partition("=") for item in (*(options.passed_variables or ()), *text.variables)]
+    if not all(name and is_encodable(name + value) for name, _, value in items):
+        raise ConfigurationError("-x and -env need a variable's name, and text in valid UTF-8")
+    variables = {name: value for name, separator, value in items if separator}
+    directory = os.path.realpath(text.working_directory or ".")
+    if not os.path.isdir(directory):
+        raise ConfigurationError(f"-wdir {text.working_directory} is not a directory")
+    if text.working_directory:
+        variables.setdefault("PWD", directory)
+    name, *arguments = text.words
+    if text.working_directory and os.path.isfile(path := os.path.join(directory, name)):
+        name = path
+    if options.is_module and not index:
+        words = [sys.executable, "-m", *text.words]
+    elif os.path.basename(name).partition(".")[0] in _LAUNCHERS:
         raise ConfigurationError(
             f"omit {name}: give tideover the program itself, and the number of ranks with -n"
         )
-    if not options.is_executable and _is_python_script(name):
-        if not os.path.isfile(name):
-            raise ConfigurationError(f"cannot read script {name}: it is not a file")
-        return [sys.executable, os.path.abspath(name), *arguments]
-    return [_find_executable(name), *arguments]
+    elif (index or not options.is_executable) and _is_python_script(name):
+        words = [sys.executable, os.path.abspath(name), *arguments]
+    else:
+        words = [_find_executable(name), *arguments]
+    return RankCommand(tuple(words), directory, variables, index)
+
+
+def is_encodable(text: str) -> bool:
+    """Return whether `text` is free of the surrogates that stand for undecodable bytes."""
+    return not any("\ud800" <= character <= "\udfff" for character in text)
 
 
 def _is_python_script(name: str) -> bool:
-    """A file that the kernel cannot start, or that names Python, is a Python script."""
+    """A file that the kernel cannot start, or that names Python, runs on this interpreter."""
     first_line = _read_start(name).partition(b"\n")[0]
     if name.endswith(".py") or (first_line.startswith(b"#!") and b"python" in first_line):
         return True

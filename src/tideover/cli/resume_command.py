@@ -7,10 +7,11 @@ import sys
 
 from tideover.cli.configuration import list_option_variables
 from tideover.cli.program_options import locate_stdin
+from tideover.sandbox.environment import create_rank_environment
 
 # Stands for the text of each `--...-command`, which may hold any secret.
 COMMAND_PLACEHOLDER = "COMMAND"
-VALUE_PLACEHOLDER = "VALUE"  # Likewise, for `-x NAME=VALUE`.
+VALUE_PLACEHOLDER = "VALUE"  # Likewise, for a credential that `-x` or `-env` sets.
 
 
 def format_resume_command(program_word_count: int, run_id: str | None = None) -> str:
@@ -21,14 +22,10 @@ def format_resume_command(program_word_count: int, run_id: str | None = None) ->
     """
     name, *words = sys.argv[1:] or [""]
     program_index = len(words) - program_word_count
+    words = _hide_credentials(words)
     options = iter(words[:program_index])
     kept = ["--run-id", _get_next_run_id(run_id)] if run_id else []
     for word in options:
-        if kept[-1:] in (["-x"], ["--export"]):
-            word = re.sub("=.*", f"={VALUE_PLACEHOLDER}", word, flags=re.DOTALL)
-        word = re.sub(
-            r"\A(-x|--export=)([^=]+)=.*", rf"\1\2={VALUE_PLACEHOLDER}", word, flags=re.DOTALL
-        )
         option = word.partition("=")[0]
         is_command = re.fullmatch(r"--[a-z-]+-command", option)
         if (is_command or option == "--run-id") and word == option:
@@ -48,6 +45,20 @@ def format_resume_command(program_word_count: int, run_id: str | None = None) ->
     if (stdin_path := locate_stdin()) not in (None, os.devnull):
         text += f" < {shlex.quote(stdin_path or '')}"
     return text.encode(errors="backslashreplace").decode()
+
+
+def _hide_credentials(words: list[str]) -> list[str]:
+    hidden = words.copy()
+    for index, word in enumerate(words):
+        if index >= 2 and words[index - 2] == "-env":
+            prefix, name, value = "", words[index - 1], word
+        elif match := re.fullmatch(r"((?:-x|--export=)?([^=]+)=)(.*)", word, re.DOTALL):
+            prefix, name, value = match.groups()
+        else:
+            continue
+        if create_rank_environment({name: value})[name] != value:
+            hidden[index] = prefix + VALUE_PLACEHOLDER
+    return hidden
 
 
 def _get_next_run_id(run_id: str) -> str:

@@ -114,9 +114,8 @@ def _describe_resume(job_status: "JobStatus") -> str:
         job_status.state, "If no node is left, to resume it"
     )
     if job_status.has_permanent_failure:
-        condition = (
-            "Its checkpoints are incomplete, so a plain resume fails too. To resume it if the "
-            "difference is harmless, add --ignore-divergence to its options. With that"
+        return (
+            "Its checkpoints are incomplete, so it cannot be resumed. Start it again with --fresh."
         )
     if not job_status.resume_command:
         return (

@@ -2,8 +2,7 @@
 
 from typing import Literal
 
-import msgspec
-
+from tideover.protocol.layout import RankLayout
 from tideover.protocol.records import JobFailure, KeepPolicy
 
 TakeoverMethod = Literal["auto", "live", "copy"]
@@ -13,14 +12,12 @@ KEEPALIVE_SECONDS_PER_NODE = 0.001
 STORE_POLL_SECONDS_PER_NODE = 0.01
 
 
-class Parameters(msgspec.Struct, frozen=True, kw_only=True):
+class Parameters(RankLayout, frozen=True, kw_only=True):
     """Job-wide protocol settings. An interval of None is chosen automatically.
 
     A group is one node's share of the ranks. Groups are placed and moved as a whole.
     """
 
-    group_count: int
-    group_size: int
     replica_count: int = 2
     checkpoint_interval_seconds: float | None = None
     store_interval_seconds: float | None = None

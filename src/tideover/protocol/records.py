@@ -13,6 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from tideover.protocol.identifiers import NO_BALLOT, Ballot, Epoch, parse_epoch
+from tideover.protocol.layout import RankLayout
 
 # The identity of a job has this key if and only if the job runs in sandboxes.
 SANDBOX_KEY = "directories of the sandbox"
@@ -73,13 +74,11 @@ class Upgrade(msgspec.Struct, frozen=True, kw_only=True):
     cpu_features: dict[str, str]
 
 
-class JobDescription(msgspec.Struct, frozen=True, kw_only=True):
+class JobDescription(RankLayout, frozen=True, kw_only=True):
     """What every node of a job must agree on."""
 
     format_version: int
     job_id: str
-    group_count: int
-    group_size: int
     identity: dict[str, str]
     cpu_features: dict[str, str] = msgspec.field(default_factory=dict)
     origin: Origin | None = None

@@ -13,10 +13,20 @@ from tideover.protocol.messages import Position
 from tideover.protocol.records import ReductionOrder
 
 
+class RankCommand(msgspec.Struct, frozen=True):
+    """What a rank runs. `index` is its position among the job's commands, which MPI_APPNUM has."""
+
+    words: tuple[str, ...]
+    working_directory: str
+    variables: dict[str, str]
+    index: int
+
+
 class GroupSettings(msgspec.Struct, frozen=True, kw_only=True):
     """What a sandbox runs.
 
     Attributes:
+        commands: That of each rank of the group. The last group may have fewer than `group_size`.
         environment: The variables of every rank, without credentials.
         stdin_path: The standard input of rank 0, or None for that of `SupplyStdin`.
         may_bind: Each rank has one busy thread, and this machine has a CPU for it.
@@ -29,9 +39,8 @@ class GroupSettings(msgspec.Struct, frozen=True, kw_only=True):
     group: int
     group_size: int
     rank_count: int
-    command: tuple[str, ...]
+    commands: tuple[RankCommand, ...]
     environment: dict[str, str]
-    launch_directory: str
     stdin_path: str | None
     may_reset_connections: bool
     mount_directory: str

@@ -23,6 +23,7 @@ from tideover.supervisor.words import StepWords
 from tideover.tracing.stopped import StoppedProcess
 
 FREEZE_TIMEOUT_SECONDS = 5.0
+APPLICATION_VARIABLE = "TIDEOVER_MPI_APPNUM"
 OUTPUT_DIRECTORY_VARIABLE = "TIDEOVER_OUTPUT_DIRECTORY"
 
 
@@ -89,17 +90,18 @@ class RankTrees:
         """Start the command for each rank."""
         settings = self._settings
         self.is_launched = True
-        self._mpi.install_client(settings.command, Path(RUNTIME_DIRECTORY))
+        self._mpi.install_client(settings.commands[0].words, Path(RUNTIME_DIRECTORY))
         for index, streams in enumerate(self.streams):
-            rank = settings.first_rank + index
-            environment = settings.environment | self._mpi.get_environment(rank)
+            rank, command = settings.first_rank + index, settings.commands[index]
+            environment = settings.environment | command.variables | self._mpi.get_environment(rank)
+            environment[APPLICATION_VARIABLE] = str(command.index)
             environment[OUTPUT_DIRECTORY_VARIABLE] = settings.files.output_directory
             path = settings.stdin_path if rank == 0 else os.devnull
             stdin = os.open(path, os.O_RDONLY) if path else os.dup(self.stdin.read_descriptor)
             self.root_pids[index] = self._sandbox.start_process(
-                settings.command,
+                command.words,
                 environment,
-                settings.launch_directory,
+                command.working_directory,
                 (stdin, streams.stdout.write_descriptor, streams.stderr.write_descriptor),
             )
             os.close(stdin)

@@ -63,8 +63,8 @@ def _run_sandbox(
     state = GroupState(
         is_launched=False,
         first_runtime_descriptor=get_first_runtime_descriptor(),
-        steps=(0,) * settings.group_size,
-        line_positions=(LinePosition(),) * settings.group_size,
+        steps=(0,) * len(settings.commands),
+        line_positions=(LinePosition(),) * len(settings.commands),
     )
 
     def open_pieces(checkpoint_id: str) -> GroupReader:
@@ -89,7 +89,7 @@ def _run_sandbox(
     mpi_settings = MpiSettings(
         rank_count=settings.rank_count,
         first_rank=settings.first_rank,
-        local_rank_count=settings.group_size,
+        local_rank_count=len(settings.commands),
         group_size=settings.group_size,
         words_descriptor=words_descriptor,
         limit_offset=settings.limit_offset,

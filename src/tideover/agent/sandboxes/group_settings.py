@@ -17,21 +17,19 @@ def create_group_settings(
 ) -> GroupSettings:
     """`mount_directory` need not exist."""
     program, parameters = context.settings.program, context.settings.parameters
+    ranks = parameters.list_ranks(group)
     return GroupSettings(
         job_id=context.job_id,
         group=group,
         group_size=parameters.group_size,
-        rank_count=parameters.group_count * parameters.group_size,
-        command=(program.target, *program.arguments),
-        environment=create_rank_environment(
-            os.environ | program.variables, program.passed_variables
-        ),
-        launch_directory=program.launch_directory,
+        rank_count=parameters.rank_count,
+        commands=tuple(program.select_command(rank, parameters.rank_count) for rank in ranks),
+        environment=create_rank_environment(os.environ, program.passed_variables),
         stdin_path=None if context.settings.has_piped_stdin else program.stdin_path or os.devnull,
         may_reset_connections=program.may_reset_connections,
         mount_directory=str(mount_directory),
         limit_offset=LIMIT_OFFSET,
-        step_offsets=tuple(map(get_step_offset, range(parameters.group_size))),
+        step_offsets=tuple(map(get_step_offset, range(len(ranks)))),
         reduction_order=context.settings.reduction_order,
         may_bind=_may_bind(context.settings),
         files=files,
@@ -39,7 +37,10 @@ def create_group_settings(
 
 
 def _may_bind(settings: NodeSettings) -> bool:
-    environment = os.environ | settings.program.variables
-    is_threaded = any(environment.get(name, "1") != "1" for name in THREAD_COUNT_VARIABLES)
+    is_threaded = any(
+        (os.environ | command.variables).get(name, "1") != "1"
+        for command in settings.program.list_commands()
+        for name in THREAD_COUNT_VARIABLES
+    )
     has_cpus = settings.machine_rank_count <= len(os.sched_getaffinity(0))
     return settings.may_bind and has_cpus and not is_threaded

@@ -51,12 +51,11 @@ class SandboxInstance:
         self._print_error_text = print_error_text
         self._directory = Path(context.settings.work_directory, f"{start.instance_id}-root")
         parameters = context.settings.parameters
-        self.limit = StepLimit(parameters.group_size)
+        ranks = parameters.list_ranks(self.group)
+        self.limit = StepLimit(len(ranks))
         self.ranks = [
             SandboxRank(rank, parameters.group_size, parameters.group_count, self._send)
-            for rank in range(
-                self.group * parameters.group_size, (self.group + 1) * parameters.group_size
-            )
+            for rank in ranks
         ]
         self.links = RankLinks(context, self.instance_id, self.ranks, plan)
         self.files = FileService(context, self.instance_id, self.group, plan, self._fail)
@@ -210,6 +209,7 @@ class SandboxInstance:
     async def _restore(self, bundle: Bundle) -> int:
         """Return the step of `bundle`."""
         *pieces, file_piece = zip(bundle.buffers, bundle.byte_counts, strict=True)
+        del pieces[len(self.ranks) :]  # The pieces of a last group's missing ranks are empty.
         settings, file_channel = self._prepare_incarnation(file_piece, bundle.key[0])
         incarnation = self._incarnation
         assert incarnation is not None
@@ -280,7 +280,7 @@ class SandboxInstance:
             self._submit(events.InstanceFailed(self.instance_id, failure, step))
 
     def _get_rank(self, rank: int) -> SandboxRank:
-        return self.ranks[rank % len(self.ranks)]
+        return self.ranks[rank - self.ranks[0].rank]
 
     def _send(self, message: messages.Message, descriptors: Sequence[int] = ()) -> None:
         if self._incarnation:

@@ -24,8 +24,14 @@ _OPTION_NAMES = {
     "takeover_method": "takeover",
     "skips_final_flush": "skip-final-flush",
 }
-# A job's layout never changes, and `agent` has no time scale. `NodeSettings` has the last one.
-_UNCOMPARED_FIELDS = ("group_count", "group_size", "time_scale", "is_divergence_fatal")
+# A job's layout never changes, and `agent` has no time scale.
+_UNCOMPARED_FIELDS = (
+    "group_count",
+    "group_size",
+    "missing_rank_count",
+    "time_scale",
+    "is_divergence_fatal",
+)
 # Within this many failure timeouts, live nodes without a coordinator elect one.
 _ELECTION_TIMEOUTS = 2
 
@@ -76,8 +82,9 @@ def check_job_options(
 
 
 def _list_options(settings: NodeSettings) -> dict[str, str]:
-    values: dict[str, object] = {"ignore-divergence": not settings.is_divergence_fatal}
-    values["ignore-check"] = ", ".join(sorted(settings.ignored_checks)) or "none"
+    values: dict[str, object] = {
+        "ignore-check": ", ".join(sorted(settings.ignored_checks)) or "none"
+    }
     for field, value in msgspec.structs.asdict(settings.parameters).items():
         if field not in _UNCOMPARED_FIELDS:
             name = _OPTION_NAMES.get(field, field.removesuffix("_seconds").replace("_", "-"))

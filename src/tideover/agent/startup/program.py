@@ -13,6 +13,7 @@ import msgspec
 from tideover.agent.startup.executable import is_python, resolve_libraries
 from tideover.errors import ConfigurationError
 from tideover.protocol.records import SANDBOX_KEY
+from tideover.supervisor.messages import RankCommand
 from tideover.support.comparison import compute_file_digest
 
 STORE_NAME = "tideover-store"
@@ -23,15 +24,24 @@ _GENERATED_DIRECTORY = re.compile(
 INPUT_KEY_PATTERN = re.compile(r"input file (?P<index>\d+) \((?P<name>.*)\)", re.DOTALL)
 
 
+class FurtherCommand(msgspec.Struct, frozen=True):
+    """A command after a colon, and the number of its ranks."""
+
+    command: RankCommand
+    rank_count: int
+
+
 class Program(msgspec.Struct, frozen=True, kw_only=True):
     """The command of each rank, and what it can reach. Directories are real paths.
 
     Attributes:
         target: The absolute path of an executable.
+        working_directory: Where `target` starts, or empty for `launch_directory`.
+        further_commands: The last ranks run these, in order.
         job_directories: Directories besides `launch_directory` in which the ranks may write.
         secret_paths: The token and key files, which are hidden from the ranks.
         passed_variables: Variables that reach the ranks although they hold a credential.
-        variables: The values that the command line gives to variables.
+        variables: The values that the command line gives to the variables of `target`.
         may_reset_connections: A restore may reset a connection to an outside service.
         stdin_path: The standard input of rank 0, or None for a pipe.
     """
@@ -45,21 +55,37 @@ class Program(msgspec.Struct, frozen=True, kw_only=True):
     variables: dict[str, str] = {}
     may_reset_connections: bool = False
     stdin_path: str | None = os.devnull
+    working_directory: str = ""
+    further_commands: tuple[FurtherCommand, ...] = ()
+
+    def list_commands(self) -> list[RankCommand]:
+        """Return the command of `target`, and then the further ones."""
+        directory = self.working_directory or self.launch_directory
+        first = RankCommand((self.target, *self.arguments), directory, self.variables, 0)
+        return [first, *(item.command for item in self.further_commands)]
+
+    def select_command(self, rank: int, rank_count: int) -> RankCommand:
+        """Return the command of `rank`, in a job of `rank_count` ranks."""
+        for item in reversed(self.further_commands):
+            rank_count -= item.rank_count
+            if rank >= rank_count:
+                return item.command
+        return self.list_commands()[0]
 
 
 def get_default_job_name(program: Program) -> str:
     """Return the stem of the executable or the script, or the module's last component."""
     if is_python(program.target) and len(program.arguments) > 1 and program.arguments[0] == "-m":
         return program.arguments[1].rpartition(".")[2]
-    return (_find_script(program) or Path(program.target)).stem
+    return (_find_script(program.list_commands()[0]) or Path(program.target)).stem
 
 
-def _find_script(program: Program) -> Path | None:
+def _find_script(command: RankCommand) -> Path | None:
     """Return the script of a command `python [OPTIONS] SCRIPT`."""
-    words = iter(program.arguments if is_python(program.target) else ())
+    words = iter(command.words[1:] if is_python(command.words[0]) else ())
     for word in words:
         if not word.startswith("-"):
-            return Path(program.launch_directory, word)
+            return Path(command.working_directory, word)
         if word in ("-W", "-X", "--check-hash-based-pycs"):
             next(words, None)
         elif word == "-" or re.match(r"-[^-WX]*[cm]", word):
@@ -75,7 +101,14 @@ def compute_identity(
     The real paths `log_paths` are no inputs. The file server checks every other file that the ranks
     read. Raise `ConfigurationError` if the program or an input file is missing.
     """
-    identity = _describe_executable(program)
+    # An image holds absolute paths.
+    identity = {SANDBOX_KEY: shlex.join((program.launch_directory, *program.job_directories))}
+    for command in program.list_commands():
+        suffix = f" of command {command.index + 1}" if command.index else ""
+        items = _describe_command(command, program.launch_directory).items()
+        identity |= {key + suffix: value for key, value in items}
+    for item in program.further_commands:
+        identity[f"-n of command {item.command.index + 1}"] = str(item.rank_count)
     inputs = [
         item for item in iterate_inputs(input_files) if os.path.realpath(item[1]) not in log_paths
     ]
@@ -94,18 +127,19 @@ def list_input_names(identity: dict[str, str]) -> tuple[str, ...]:
     return tuple(match["name"] for key in identity if (match := INPUT_KEY_PATTERN.fullmatch(key)))
 
 
-def _describe_executable(program: Program) -> dict[str, str]:
+def _describe_command(command: RankCommand, launch_directory: str) -> dict[str, str]:
+    target = command.words[0]
     identity = {
-        # An image holds absolute paths.
-        "command": shlex.join((program.target, *program.arguments)),
-        SANDBOX_KEY: shlex.join((program.launch_directory, *program.job_directories)),
-        "program file": _hash_file(Path(program.target), "executable"),
+        "command": shlex.join(command.words),
+        "program file": _hash_file(Path(target), "executable"),
     }
-    if (script := _find_script(program)) and not script.is_dir():
+    if command.working_directory != launch_directory:
+        identity["-wdir"] = command.working_directory
+    if (script := _find_script(command)) and not script.is_dir():
         identity["script"] = _hash_file(script, "script")
-    for name, value in program.variables.items():  # A value may be a credential.
+    for name, value in command.variables.items():  # A value may be a credential.
         identity[f"-x {name}"] = hashlib.sha256(value.encode()).hexdigest()[:32]
-    for name, path in resolve_libraries(program.target, program.variables).items():
+    for name, path in resolve_libraries(target, command.variables).items():
         identity[f"library {name}"] = _hash_file(path, "library")
     return identity
 

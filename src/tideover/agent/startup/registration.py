@@ -49,6 +49,7 @@ def describe_job(settings: NodeSettings) -> JobDescription:
         secret_seed=secrets.token_hex(32),
         group_count=settings.parameters.group_count,
         group_size=settings.parameters.group_size,
+        missing_rank_count=settings.parameters.missing_rank_count,
         identity=compute_identity(settings.program, input_paths, settings.log_paths),
         log_names=list_log_names(settings),
         cpu_features=settings.cpu_features,
@@ -128,6 +129,8 @@ def check_equal_jobs(job: JobDescription, proposed: JobDescription, differences:
         differences.append(
             f"--ranks-per-node was {job.group_size} and is now {proposed.group_size}"
         )
+    if job.missing_rank_count != proposed.missing_rank_count:
+        differences.append(f"-n was {job.rank_count} and is now {proposed.rank_count}")
     if len({job.stdin_digest, proposed.stdin_digest} - {None}) > 1:
         differences.append("the file of the model's standard input (< FILE) differs")
     if differences:

@@ -64,7 +64,7 @@ def add_origin(
             f"--restart-from {name}: that job's checkpoints are incomplete, so an import needs "
             f"--state-only. It failed with: {tail.failure.message}"
         )
-    rank_count = proposed.group_count * proposed.group_size
+    rank_count = proposed.rank_count
 
     def check_checkpoint(checkpoint: CheckpointReader) -> UpgradeKind | None:
         """The other groups are checked while they are copied."""

@@ -85,12 +85,11 @@ class RestorePoint:
 
     def _revoke(self, commit: Commit, missing_groups: list[int]) -> None:
         record = self._log.tail.with_revocation(self._find_complete_flush())
-        size = self._environment.parameters.group_size
         lost_part = "its output files"
         if missing_groups:
             ranges = [
-                f"{group * size}-{(group + 1) * size - 1}" if size > 1 else str(group)
-                for group in missing_groups
+                f"{ranks[0]}-{ranks[-1]}" if len(ranks) > 1 else str(ranks[0])
+                for ranks in map(self._environment.parameters.list_ranks, missing_groups)
             ]
             lost_part = f"ranks {', '.join(ranges[:8])}{', ...' if ranges[8:] else ''}"
         fallback, reason = record.newest_commit, f"no valid copy is left for {lost_part}"

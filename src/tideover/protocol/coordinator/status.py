@@ -182,5 +182,5 @@ class StatusView:
         )
 
     def _list_ranks(self, groups: list[int]) -> tuple[int, ...]:
-        size = self._environment.parameters.group_size
-        return tuple(rank for group in groups for rank in range(group * size, (group + 1) * size))
+        parameters = self._environment.parameters
+        return tuple(rank for group in groups for rank in parameters.list_ranks(group))
