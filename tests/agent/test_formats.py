@@ -33,7 +33,7 @@ control_messages = st.one_of(
     ),
     st.builds(
         messages.Directive,
-        cut=st.none() | st.builds(messages.Cut, st.text(), st.none() | integers, st.booleans()),
+        cut=st.none() | st.builds(messages.Cut, st.text(), st.just("approach"), integers),
         uploads=st.lists(keys, max_size=5).map(tuple),
         upload_bytes_per_second=st.none() | st.floats(allow_nan=False),
     ),

@@ -16,5 +16,4 @@ def run_idle_agent(settings, supervisor):
 
 if __name__ == "__main__":
     fork_server.run_agent = run_idle_agent
-    fork_server.preload_modules = lambda program: None
     fork_server.ForkServer(*connect_to_launcher(NodeSettings)).run()

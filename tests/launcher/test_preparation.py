@@ -38,8 +38,8 @@ def test_changed_program_and_layout_are_listed(settings, tmp_path):
 
 
 def assert_only_new_job(store, job):
-    identity_key, job_key = store.list_keys("")
-    assert identity_key.startswith(f"claims/{job.job_id}/identities/")
+    *claim_keys, job_key = store.list_keys("")
+    assert all(key.startswith(f"claims/{job.job_id}/") for key in claim_keys)
     assert job_key == "job.json"
 
 

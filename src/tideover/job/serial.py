@@ -13,6 +13,7 @@ import tempfile
 from pathlib import Path
 
 from tideover.mpi.interface.build import build_libraries
+from tideover.system_calls import open_process_descriptor
 
 _PR_SET_PTRACER = 0x59616D61
 
@@ -57,7 +58,7 @@ def _serve_process(pid: int) -> None:
     from tideover.protocol.steps import NO_LIMIT
 
     service.build_libraries()
-    exit_descriptor = os.pidfd_open(pid)
+    exit_descriptor = open_process_descriptor(pid)
     if os.fork():
         return
     os.setsid()  # A Ctrl-C must not end the server before the program's MPI_Finalize.

@@ -39,13 +39,15 @@ EXEMPT_CALLERS = {
     ("incarnation.py", "_handle_exit"),  # It reaps a process that has ended.
 }
 # The verdict is a few bytes, on a connection whose earlier data the peer has read.
-EXEMPT_CALL = ("sendall", "_fetch")
+EXEMPT_CALLS = {("sendall", "_fetch")}
+# These open the descriptor of a file in memory.
+EXEMPT_CALLS |= {("open", name) for name in ("send_message", "receive_message", "supply_stdin")}
 
 
 def is_blocking(frame, event, function):
     if event == "call":
         return (frame.f_code.co_filename.rpartition("/")[2], frame.f_code.co_name) in WAITS
-    if event != "c_call" or (function.__name__, frame.f_code.co_name) == EXEMPT_CALL:
+    if event != "c_call" or (function.__name__, frame.f_code.co_name) in EXEMPT_CALLS:
         return False
     if isinstance(owner := getattr(function, "__self__", None), socket.socket):
         return function.__name__ in SOCKET_METHODS and owner.fileno() >= 0 and owner.getblocking()
