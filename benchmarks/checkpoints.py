@@ -29,7 +29,7 @@ from benchmarks.runs import (
     run_under_tideover,
 )
 from tideover.protocol import history
-from tideover.units import parse_size
+from tideover.support.units import parse_size
 
 # Ranks rehearse restores before this step. The checkpoints until then are reported separately.
 WARM_UP_STEPS = 140

@@ -15,10 +15,10 @@ import numpy as np
 
 from benchmarks.accounting import compute_account
 from benchmarks.runs import Run
-from tideover.job_token import load_token
 from tideover.protocol import history
 from tideover.store.event_log import read_events
 from tideover.store.location import open_store
+from tideover.support.job_token import load_token
 
 
 def read_run(store, timing_path):

@@ -19,9 +19,9 @@ from benchmarks.host_costs import print_costs, read_run
 from benchmarks.runs import compute_block_size
 from benchmarks.time_lost import TIMED_STENCIL
 from tideover.admin.client import query_status
-from tideover.job_token import load_token
 from tideover.store.location import open_store
-from tideover.units import parse_size
+from tideover.support.job_token import load_token
+from tideover.support.units import parse_size
 
 POLL_SECONDS = 0.5
 

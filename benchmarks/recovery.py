@@ -25,7 +25,7 @@ from benchmarks.runs import (
     run_under_tideover,
 )
 from tideover.protocol import history
-from tideover.units import parse_size
+from tideover.support.units import parse_size
 
 PROGRAM_DIRECTORY = Path(__file__).with_name("programs")
 

@@ -21,7 +21,7 @@ import psutil
 from tests.harness import gated_jobs as gated
 from tests.harness.driver import JobDriver
 from tideover.protocol import history
-from tideover.units import parse_size
+from tideover.support.units import parse_size
 
 PROGRAM = Path(__file__).with_name("programs") / "scattered_state.py"
 

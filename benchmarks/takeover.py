@@ -21,7 +21,7 @@ from benchmarks.runs import (
 )
 from benchmarks.time_lost import TIMED_STENCIL
 from tideover.protocol import history
-from tideover.units import parse_size
+from tideover.support.units import parse_size
 
 QUIET_SECONDS = 2.0
 

@@ -26,7 +26,7 @@ from benchmarks.designs import DESIGNS, create_design_environment, list_design_o
 from benchmarks.runs import Run, run_under_mpiexec, run_under_tideover
 from benchmarks.scaled_lab import NODE_TRANSFER_SECONDS, SECONDS_PER_RECLAIM, ScaledLab
 from tideover.protocol import history
-from tideover.units import parse_size
+from tideover.support.units import parse_size
 
 CALIBRATION_STEP_COUNT = 1000
 TIMED_STENCIL = "benchmarks.timed_stencil"

@@ -4,11 +4,11 @@ import subprocess
 import sys
 
 from tests.harness.commands import wait_until
-from tideover.removal_guard import RemovalGuard
+from tideover.cli.removal_guard import RemovalGuard
 
 PROGRAM = """
 import os, signal, sys
-from tideover.removal_guard import RemovalGuard
+from tideover.cli.removal_guard import RemovalGuard
 guard = RemovalGuard()
 guard.add_path(sys.argv[1])
 os.killpg(0, signal.SIGKILL)

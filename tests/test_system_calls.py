@@ -10,7 +10,7 @@ import pytest
 
 import tideover
 from tests.harness.builds import CONDA_PROGRAMS
-from tideover.system_calls import create_memory_file, open_process_descriptor
+from tideover.support.libc import create_memory_file, open_process_descriptor
 
 # The contents of these modules depend on the glibc and kernel headers of Python's build.
 MODULES = "os|signal|socket|fcntl|mmap|select|resource|time|errno"

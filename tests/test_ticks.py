@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from tideover import ticks
+from tideover.support import ticks
 
 
 @pytest.mark.parametrize(

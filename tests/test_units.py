@@ -1,7 +1,13 @@
 import pytest
 
 from tideover.errors import ConfigurationError
-from tideover.units import format_duration, format_size, parse_duration, parse_rate, parse_size
+from tideover.support.units import (
+    format_duration,
+    format_size,
+    parse_duration,
+    parse_rate,
+    parse_size,
+)
 
 
 @pytest.mark.parametrize(

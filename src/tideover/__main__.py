@@ -4,7 +4,7 @@ import os
 import signal
 import sys
 
-from tideover.notice_signals import NOTICE_SIGNALS
+from tideover.support.notice_signals import NOTICE_SIGNALS
 
 
 def main() -> None:
@@ -13,7 +13,7 @@ def main() -> None:
         # A notice stays pending until the agent can handle it. Threads and `execve` keep the mask.
         signal.pthread_sigmask(signal.SIG_BLOCK, NOTICE_SIGNALS)
     if os.getpid() == 1:
-        from tideover.init_process import fork_from_init
+        from tideover.cli.init_process import fork_from_init
 
         fork_from_init()
     from tideover.cli import main as command_line

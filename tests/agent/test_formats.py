@@ -10,9 +10,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from tideover.agent.connections import framing
-from tideover.agent.connections.framing import MAX_FRAME_BYTES, ProtocolError, encode_frame
 from tideover.checkpoint.piece import PieceLabel, PieceReader, PieceWriter, compute_piece_bound
+from tideover.connections import framing
+from tideover.connections.framing import MAX_FRAME_BYTES, ProtocolError, encode_frame
 from tideover.errors import CorruptDataError
 from tideover.protocol import messages
 

@@ -3,7 +3,7 @@ from unittest.mock import Mock
 import pytest
 
 from tideover.admin.operations import Operation
-from tideover.agent.connections.requests import SaveRequest
+from tideover.connections.requests import SaveRequest
 from tideover.errors import TideoverError
 from tideover.protocol.status import JobStatus, SaveProgress
 

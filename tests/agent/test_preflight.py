@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.launcher.fake_cluster import create_settings
-from tideover import memory
+from tideover.agent import memory
 from tideover.agent.startup.preflight import check_address
 from tideover.agent.startup.registration import register_job
 from tideover.errors import ConfigurationError

@@ -11,15 +11,15 @@ import pytest
 from tideover.agent.cache.buffers import BufferPool, get_capacity
 from tideover.agent.cache.bundles import BundleCache
 from tideover.agent.cache.transfers import Transfers
-from tideover.agent.connections.control import ControlConnections
-from tideover.agent.connections.handshake import Credentials
-from tideover.agent.connections.network import Network
 from tideover.agent.sandboxes.instances import Instances
-from tideover.agent.tasks import Tasks
-from tideover.listener import create_listener
+from tideover.connections.control import ControlConnections
+from tideover.connections.handshake import Credentials
+from tideover.connections.network import Network
 from tideover.protocol import events
 from tideover.protocol.instructions import Connect
 from tideover.protocol.parameters import Parameters
+from tideover.support.listener import create_listener
+from tideover.support.tasks import Tasks
 
 PIECE_BYTES = 1 << 18
 

@@ -7,15 +7,14 @@ from unittest.mock import Mock
 
 import pytest
 
-from tideover import memory
-from tideover.agent import process_usage, resources
+from tideover.agent import memory, process_usage, resources
 from tideover.agent.cache import buffers, capacity
 from tideover.agent.cache.buffers import BufferPool, CacheError, get_capacity
 from tideover.agent.cache.bundles import Bundle, BundleCache
 from tideover.agent.process_usage import ActivityMeter, GrowthEstimator, ProcessUsage
-from tideover.agent.tasks import Tasks
 from tideover.protocol import events
 from tideover.protocol.messages import Failure
+from tideover.support.tasks import Tasks
 
 UNIT = 16 << 10
 PIECE_BYTES = 190 * UNIT

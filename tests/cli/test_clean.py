@@ -95,7 +95,7 @@ def test_upload_of_a_killed_node_is_deleted_after_its_run(
     monkeypatch, state, options, is_kept, is_served
 ):
     store = create_job(state)
-    monkeypatch.setattr("tideover.job_token.load_token", lambda _: TOKEN)
+    monkeypatch.setattr("tideover.support.job_token.load_token", lambda _: TOKEN)
     with store.create_staged_file() as file, ServerThread(store.root.parent) as server:
         location = ["--store", server.url, "--job", "model"] if is_served else []
         list_deleted_keys(store, *location, *options)

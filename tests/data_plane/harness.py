@@ -18,7 +18,7 @@ from pathlib import Path
 
 from tideover.mpi.service import MpiService
 from tideover.mpi.settings import MpiSettings
-from tideover.system_calls import create_memory_file, open_process_descriptor
+from tideover.support.libc import create_memory_file, open_process_descriptor
 
 NO_LIMIT = 1 << 62
 TIMEOUT_SECONDS = 240

@@ -10,9 +10,9 @@ import pytest
 from tests.harness.commands import TIMEOUT_SECONDS
 from tests.harness.driver import TOKEN
 from tests.harness.workload import FREQUENT_CHECKPOINTS, LONG_TIMEOUT
-from tideover.agent.connections import requests
-from tideover.agent.connections.framing import MAX_FRAME_BYTES, encode_frame
-from tideover.agent.connections.handshake import Credentials
+from tideover.connections import requests
+from tideover.connections.framing import MAX_FRAME_BYTES, encode_frame
+from tideover.connections.handshake import Credentials
 from tideover.errors import ConfigurationError
 from tideover.protocol import history
 from tideover.store.commit_log import CommitLog

@@ -5,7 +5,7 @@ import os
 from tests.harness.commands import TIMEOUT_SECONDS
 from tests.harness.fault_sequence import SQUEEZE_SHARE, FaultSequence
 from tests.harness.workload import LONG_TIMEOUT, Workload
-from tideover.memory import read_memory
+from tideover.agent.memory import read_memory
 from tideover.protocol import history
 from tideover.protocol.coordinator.pacing import MIN_PACED_MEMBER_COUNT
 

@@ -17,7 +17,6 @@ from tideover.agent.files.publications import FilePublications
 from tideover.agent.files.service import FileService
 from tideover.agent.settings import NodeSettings
 from tideover.agent.startup.program import Program
-from tideover.agent.tasks import Tasks
 from tideover.checkpoint.piece import PieceLabel
 from tideover.errors import StoreError
 from tideover.filesystem.agent_link import AgentLink
@@ -29,6 +28,7 @@ from tideover.protocol.parameters import Parameters
 from tideover.protocol.records import FORMAT_VERSION, Commit, JobDescription, Record
 from tideover.store.commit_log import CommitLog
 from tideover.store.throttle import TokenBucket
+from tideover.support.tasks import Tasks
 
 MIB = 1 << 20
 JOB_ID = "0" * 32

@@ -12,8 +12,8 @@ from examples.mock_metadata import VM_NAME
 from tideover.agent.notices import sources, watcher
 from tideover.agent.settings import NoticeSettings
 from tideover.errors import ConfigurationError
-from tideover.listener import create_listener
 from tideover.protocol.events import DrainRequested, Noticed, NoticeWithdrawn
+from tideover.support.listener import create_listener
 
 NOTICE_PATHS = {
     "aws": "/latest/meta-data/spot/instance-action",

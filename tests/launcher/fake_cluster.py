@@ -10,7 +10,6 @@ import sys
 import msgspec
 import uvloop
 
-from tideover.agent.connections.framing import encode_frame, receive_frame
 from tideover.agent.settings import NodeSettings
 from tideover.agent.startup.program import Program
 from tideover.agent.supervisor_messages import (
@@ -20,6 +19,7 @@ from tideover.agent.supervisor_messages import (
     FromSupervisor,
     StatusChanged,
 )
+from tideover.connections.framing import encode_frame, receive_frame
 from tideover.launcher.cluster import Cluster, Observer
 from tideover.launcher.faults.injector import FaultInjector
 from tideover.launcher.faults.trace import Trace

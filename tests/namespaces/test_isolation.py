@@ -123,7 +123,8 @@ def test_supervisor_imports_without_the_file_server(driver):
     assert devices
     assert driver.call("evaluate", "os.stat('/').st_dev") not in devices
     assert (
-        driver.call("evaluate", "__import__('tideover.units').units.__name__") == "tideover.units"
+        driver.call("evaluate", "__import__('tideover.support.units').units.__name__")
+        == "tideover.support.units"
     )
 
 

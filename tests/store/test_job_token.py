@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tideover.errors import ConfigurationError
-from tideover.job_token import get_default_token_file, load_or_create_token, load_token
+from tideover.support.job_token import get_default_token_file, load_or_create_token, load_token
 
 
 def test_precedence(tmp_path, monkeypatch):

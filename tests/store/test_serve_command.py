@@ -7,8 +7,8 @@ from typer.testing import CliRunner
 
 from tideover.cli.store import app
 from tideover.errors import ConfigurationError
-from tideover.job_token import get_default_token_file, load_token
 from tideover.store.location import open_store
+from tideover.support.job_token import get_default_token_file, load_token
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])

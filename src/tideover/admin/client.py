@@ -8,9 +8,9 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from tideover.agent.connections.handshake import Credentials
-from tideover.agent.connections.network import Network
-from tideover.agent.connections.requests import AnyRequest, StatusRequest
+from tideover.connections.handshake import Credentials
+from tideover.connections.network import Network
+from tideover.connections.requests import AnyRequest, StatusRequest
 from tideover.errors import ConfigurationError, StoreError
 from tideover.protocol.records import Record
 from tideover.protocol.status import JobStatus

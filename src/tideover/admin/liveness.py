@@ -7,7 +7,7 @@ from collections.abc import Callable
 import msgspec
 
 from tideover.admin.client import JobClient, list_known_nodes
-from tideover.agent.connections.requests import StatusRequest
+from tideover.connections.requests import StatusRequest
 from tideover.errors import ConfigurationError
 from tideover.store import heartbeats
 from tideover.store.base import Store

@@ -7,12 +7,12 @@ from collections.abc import Callable, Collection, Iterator
 from msgspec.structs import replace
 
 from tideover.admin.client import JobClient
-from tideover.agent.connections.requests import DrainRequest, SaveRequest, StopRequest
+from tideover.connections.requests import DrainRequest, SaveRequest, StopRequest
 from tideover.errors import ConfigurationError, StoreError, TideoverError
 from tideover.protocol.records import Outcome, Record
 from tideover.protocol.status import JobStatus, NodeStatus, SaveProgress
 from tideover.store.checkpoints import CheckpointStore
-from tideover.units import format_duration
+from tideover.support.units import format_duration
 
 MIN_POLL_SECONDS = 0.05
 MAX_POLL_SECONDS = 1.0

@@ -21,10 +21,6 @@ from tideover.agent.cache.cores import RankCores
 from tideover.agent.cache.peer_transfer import send_pieces
 from tideover.agent.cache.spill import spill_bundle
 from tideover.agent.cache.transfers import Transfers
-from tideover.agent.connections import requests
-from tideover.agent.connections.control import ControlConnections
-from tideover.agent.connections.handshake import Credentials
-from tideover.agent.connections.network import Network
 from tideover.agent.context import NodeContext
 from tideover.agent.files.publications import FilePublications
 from tideover.agent.local_faults import DISK_ERRNOS
@@ -35,10 +31,11 @@ from tideover.agent.sandboxes.instances import Instances
 from tideover.agent.settings import NodeSettings
 from tideover.agent.startup.store_identity import has_nonce
 from tideover.agent.store_access import StoreAccess
-from tideover.agent.tasks import Tasks, run_in_thread
+from tideover.connections import requests
+from tideover.connections.control import ControlConnections
+from tideover.connections.handshake import Credentials
+from tideover.connections.network import Network
 from tideover.errors import ConfigurationError, TideoverError
-from tideover.listener import create_listener
-from tideover.notice_signals import NOTICE_SIGNALS
 from tideover.protocol import events, history, instructions
 from tideover.protocol.idleness import IdleDetector
 from tideover.protocol.messages import (
@@ -54,7 +51,10 @@ from tideover.protocol.records import JobDescription, Outcome
 from tideover.protocol.status import JobStatus
 from tideover.store.base import Store
 from tideover.store.throttle import TokenBucket
-from tideover.ticks import PeriodCounter, Ticker
+from tideover.support.listener import create_listener
+from tideover.support.notice_signals import NOTICE_SIGNALS
+from tideover.support.tasks import Tasks, run_in_thread
+from tideover.support.ticks import PeriodCounter, Ticker
 
 STATUS_WRITE_SECONDS = 2.0
 # A status lists every node, so a large job builds it less often.

@@ -10,17 +10,17 @@ from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 from tideover.agent.cache.bundles import BundleCache
-from tideover.agent.connections.network import Network
 from tideover.agent.files.settings import create_server_settings
 from tideover.agent.settings import NodeSettings
-from tideover.agent.tasks import Tasks, run_in_thread
+from tideover.connections.network import Network
 from tideover.errors import ProgramError, StoreError
 from tideover.filesystem.settings import FileServerSettings
 from tideover.protocol import events, history
 from tideover.store.base import RejectedRequestError, Store
 from tideover.store.keys import InvalidKeyError, KeyTooLongError
 from tideover.store.throttle import TokenBucket
-from tideover.ticks import Ticker
+from tideover.support.tasks import Tasks, run_in_thread
+from tideover.support.ticks import Ticker
 
 Result = TypeVar("Result")
 

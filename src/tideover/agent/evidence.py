@@ -7,12 +7,12 @@ from collections.abc import Awaitable, Callable, Iterable
 from typing import Any, TypeVar
 
 from tideover.agent.context import NodeContext
-from tideover.agent.tasks import run_in_thread
 from tideover.errors import StoreError, TideoverError
 from tideover.protocol import events, history
 from tideover.store.base import Bytes
 from tideover.store.evidence import EvidenceStore
 from tideover.store.keys import InvalidKeyError
+from tideover.support.tasks import run_in_thread
 
 Result = TypeVar("Result")
 

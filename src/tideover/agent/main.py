@@ -15,7 +15,6 @@ from msgspec.structs import replace
 
 from tideover.admin.client import JobClient
 from tideover.agent.agent import Agent
-from tideover.agent.connections.framing import encode_frame
 from tideover.agent.files.copied_store import record_store_copy
 from tideover.agent.logs.descriptions import describe_start
 from tideover.agent.notifications import Notifier
@@ -29,15 +28,16 @@ from tideover.agent.startup.store_identity import check_store_identity
 from tideover.agent.startup.upgrade import apply_upgrade, upgrade_job
 from tideover.agent.stdin import store_stdin
 from tideover.agent.supervisor_messages import AgentFailed
-from tideover.console import print_message
+from tideover.connections.framing import encode_frame
 from tideover.errors import CorruptDataError, StoreError, TideoverError
-from tideover.notice_signals import NOTICE_SIGNALS
 from tideover.protocol.records import JobDescription, Outcome
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
 from tideover.store.evidence import print_evidence_location
 from tideover.store.location import open_store
 from tideover.store.output_access import has_output, share_output
+from tideover.support.console import print_message
+from tideover.support.notice_signals import NOTICE_SIGNALS
 
 SHARED_MODULES = ("encodings.idna",)
 DESCRIPTOR_TABLE_SIZE = 16384

@@ -17,15 +17,15 @@ from msgspec.structs import replace
 
 from tideover.agent.progress import STORE_REJECTION, describe_stall
 from tideover.agent.settings import NodeSettings
-from tideover.agent.tasks import run_in_thread
 from tideover.agent.user_commands import run_user_command
-from tideover.console import print_message
 from tideover.errors import StoreError
 from tideover.protocol.records import Outcome
 from tideover.protocol.status import JobStatus
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
-from tideover.units import format_duration
+from tideover.support.console import print_message
+from tideover.support.tasks import run_in_thread
+from tideover.support.units import format_duration
 
 COMMAND_TIMEOUT_SECONDS = 60.0
 CLAIM_TIMEOUT_SECONDS = 75.0

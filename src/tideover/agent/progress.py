@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from tideover.protocol.status import JobStatus
-from tideover.units import format_duration
+from tideover.support.units import format_duration
 
 # A step may take this many times the usual time before the job counts as not advancing.
 _SLOW_STEP_FACTOR = 3

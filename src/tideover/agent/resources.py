@@ -12,6 +12,7 @@ from tideover.agent.cache.buffers import get_capacity
 from tideover.agent.cache.spill import shrink_cache
 from tideover.agent.context import NodeContext
 from tideover.agent.local_faults import find_local_fault
+from tideover.agent.memory import count_oom_kills, read_memory
 from tideover.agent.process_usage import (
     ActivityMeter,
     GrowthEstimator,
@@ -19,11 +20,10 @@ from tideover.agent.process_usage import (
     read_descendants,
 )
 from tideover.agent.startup.file_systems import is_in_memory
-from tideover.agent.tasks import run_in_thread
-from tideover.memory import count_oom_kills, read_memory
 from tideover.protocol import events, history
 from tideover.protocol.messages import NodeFault
-from tideover.units import format_size
+from tideover.support.tasks import run_in_thread
+from tideover.support.units import format_size
 
 SAMPLE_SECONDS = 2.0
 IDLE_SAMPLE_SECONDS = 10.0

@@ -7,9 +7,9 @@ import msgspec
 from tideover.agent.startup.program import Program
 from tideover.agent.startup.rank_environment import NATIVE_LEVEL
 from tideover.archive.migration.options import MigrationOptions
-from tideover.checks import Check
 from tideover.protocol.parameters import Parameters
 from tideover.protocol.records import ReductionOrder
+from tideover.support.checks import Check
 
 
 class NoticeSettings(msgspec.Struct, frozen=True, kw_only=True):

@@ -14,7 +14,6 @@ import msgspec
 from tideover.agent.context import NodeContext
 from tideover.agent.files.store_requests import PollDelay
 from tideover.agent.settings import NodeSettings
-from tideover.agent.tasks import run_in_thread
 from tideover.errors import ProgramError, StoreError
 from tideover.filesystem.content.stored_records import (
     get_record_prefix,
@@ -23,6 +22,7 @@ from tideover.filesystem.content.stored_records import (
 )
 from tideover.protocol.records import JobDescription
 from tideover.store.base import Store
+from tideover.support.tasks import run_in_thread
 
 MAX_STDIN_BYTES = 64 << 20
 

@@ -5,7 +5,6 @@ import time
 from collections.abc import Callable
 
 from tideover.agent.context import NodeContext
-from tideover.agent.tasks import run_in_thread
 from tideover.errors import ConfigurationError, StoreError
 from tideover.protocol import events, instructions
 from tideover.protocol.messages import StoreHeartbeat
@@ -14,6 +13,7 @@ from tideover.protocol.status import JobStatus
 from tideover.store import heartbeats
 from tideover.store.checkpoints import CheckpointStore
 from tideover.store.commit_log import CommitLog
+from tideover.support.tasks import run_in_thread
 
 # A heartbeat that has not changed for this many failure timeouts is a dead node's.
 STALE_HEARTBEAT_TIMEOUTS = 10

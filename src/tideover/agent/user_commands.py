@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 from tideover.agent.settings import NodeSettings
-from tideover.job_token import TOKEN_VARIABLE
+from tideover.support.job_token import TOKEN_VARIABLE
 
 
 def run_user_command(

@@ -11,8 +11,8 @@ import psutil
 from tideover.archive.reader import CheckpointReader, StoredJob
 from tideover.archive.states import map_states, select_ranks
 from tideover.errors import ConfigurationError
-from tideover.job_token import load_token
-from tideover.units import format_size
+from tideover.support.job_token import load_token
+from tideover.support.units import format_size
 
 
 @dataclass(frozen=True, eq=False)

@@ -8,8 +8,8 @@ import struct
 
 import msgspec
 
-from tideover.alignment import round_up
 from tideover.errors import CorruptDataError
+from tideover.support.alignment import round_up
 
 MAGIC = b"TDPIECE\x03"  # The last byte is the format version.
 SECTION_ALIGNMENT = 4096

@@ -13,8 +13,8 @@ import typer
 from tideover.cli import fleet_options
 from tideover.cli.options import JobOptions, add_job_options, create_option, parse_listen_address
 from tideover.cli.resume_command import format_resume_command
-from tideover.console import print_message
 from tideover.errors import ConfigurationError, StoreError
+from tideover.support.console import print_message
 
 if TYPE_CHECKING:
     from tideover.agent.settings import NodeSettings
@@ -86,8 +86,8 @@ def start_agent(
         create_parameters,
         prepare_directory,
     )
+    from tideover.cli.removal_guard import RemovalGuard
     from tideover.cli.summary_file import check_summary_file
-    from tideover.removal_guard import RemovalGuard
 
     notice = provisioning = None
     if notice_source:
@@ -176,7 +176,7 @@ def _discard_previous_job(settings: "NodeSettings") -> None:
 
 
 def _load_token(options: JobOptions) -> str:
-    from tideover.job_token import TOKEN_VARIABLE, load_token
+    from tideover.support.job_token import TOKEN_VARIABLE, load_token
 
     if token := load_token(options.token_file):
         return token

@@ -6,7 +6,6 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from tideover import units
 from tideover.cli.job_lookup import find_only_job
 from tideover.cli.options import (
     DEFAULT_STORE,
@@ -15,6 +14,7 @@ from tideover.cli.options import (
     TokenFileOption,
     create_option,
 )
+from tideover.support import units
 
 if TYPE_CHECKING:
     from tideover.analysis.checker.evidence import Verdict
@@ -46,8 +46,8 @@ def check_promises(
 ) -> None:
     """Check a job's recorded history against the promises P1 to P6. Exit with 1 on a violation."""
     from tideover.analysis.checker.promises import DEFAULT_CLOCK_TOLERANCE_SECONDS, check_job
-    from tideover.job_token import load_token
     from tideover.store.location import open_store
+    from tideover.support.job_token import load_token
 
     job_name = find_only_job(store) if job is None else job
     verdicts = check_job(

@@ -8,7 +8,7 @@ import typer
 from tideover.cli.console import format_table
 from tideover.cli.job_lookup import find_only_job
 from tideover.cli.options import DEFAULT_STORE, StoredJobOption, StoreOption, TokenFileOption
-from tideover.units import format_size
+from tideover.support.units import format_size
 
 
 def list_checkpoints(
@@ -19,7 +19,7 @@ def list_checkpoints(
 ) -> None:
     """List the store checkpoints that --restart-from and `export` can read, newest first."""
     from tideover.archive.reader import StoredJob
-    from tideover.job_token import load_token
+    from tideover.support.job_token import load_token
 
     job_name = find_only_job(store) if job is None else job
     stored_job = StoredJob(store, job_name, load_token(token_file))

@@ -7,7 +7,6 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from tideover import units
 from tideover.cli.job_lookup import create_missing_job_error, find_only_job, open_job
 from tideover.cli.options import (
     DEFAULT_STORE,
@@ -17,6 +16,7 @@ from tideover.cli.options import (
     create_option,
 )
 from tideover.errors import ConfigurationError
+from tideover.support import units
 
 if TYPE_CHECKING:
     from tideover.admin.client import JobClient
@@ -113,11 +113,11 @@ def _delete_unneeded_chunks(client: "JobClient", kept_ids: list[str], *, is_dry_
 
 def _delete_job(location: str, job_name: str, token_file: Path | None, *, is_dry_run: bool) -> None:
     from tideover.admin.liveness import is_job_running
-    from tideover.job_token import load_token
     from tideover.launcher.deletion import discard_job, get_deletion_silence
     from tideover.launcher.job_lock import lock_job
     from tideover.store.commit_log import CommitLog
     from tideover.store.location import open_store
+    from tideover.support.job_token import load_token
 
     token = load_token(token_file)
     store = open_store(location, job_name, token, has_long_timeouts=True)

@@ -27,10 +27,10 @@ def create_cluster_settings(
     from msgspec.structs import replace
 
     from tideover.cli.node_settings import create_node_settings, create_parameters
-    from tideover.job_token import load_or_create_token
     from tideover.launcher.faults.trace import Trace, load_trace
     from tideover.launcher.settings import ClusterSettings
     from tideover.store.location import is_directory_location
+    from tideover.support.job_token import load_or_create_token
 
     trace = load_trace(trace_file) if trace_file else Trace(events=())
     boot_delays_seconds = tuple(delay / time_scale for delay in trace.boot_delays_s)

@@ -17,7 +17,7 @@ import typer
 from typer.core import TyperGroup, TyperOption
 
 from tideover.errors import ConfigurationError
-from tideover.job_token import TOKEN_VARIABLE
+from tideover.support.job_token import TOKEN_VARIABLE
 
 CONFIGURATION_FILE = Path("tideover.toml")
 _VARIABLE_PREFIX = "TIDEOVER_"

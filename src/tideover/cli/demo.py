@@ -12,7 +12,7 @@ from tideover.cli.cluster_settings import create_cluster_settings
 from tideover.cli.console import INTERRUPTED_EXIT_CODE
 from tideover.cli.options import JobOptions
 from tideover.errors import TideoverError
-from tideover.units import format_duration
+from tideover.support.units import format_duration
 
 if TYPE_CHECKING:
     from tideover.launcher.cluster import Observer

@@ -17,8 +17,8 @@ from tideover.cli.options import (
     create_count_option,
     create_option,
 )
-from tideover.console import print_message
 from tideover.errors import ConfigurationError
+from tideover.support.console import print_message
 
 if TYPE_CHECKING:
     from tideover.archive.reader import CheckpointReader
@@ -88,7 +88,7 @@ def export_job(
     from tideover.archive.npz import write_npz
     from tideover.archive.reader import StoredJob
     from tideover.archive.states import select_ranks
-    from tideover.job_token import load_token
+    from tideover.support.job_token import load_token
 
     formats: dict[str, tuple[FileWriter, str]] = {
         "netcdf": (write_netcdf, "nc"),

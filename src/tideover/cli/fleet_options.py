@@ -5,7 +5,6 @@ from typing import Annotated, Any, Literal
 
 import typer
 
-from tideover import units
 from tideover.cli.options import (
     create_count_option,
     create_option,
@@ -13,6 +12,7 @@ from tideover.cli.options import (
     parse_positive_duration,
 )
 from tideover.errors import ConfigurationError
+from tideover.support import units
 
 
 def parse_name(text: str) -> str:

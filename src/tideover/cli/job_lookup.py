@@ -12,9 +12,9 @@ if TYPE_CHECKING:
 def open_job(location: str, job: str | None, token_file: Path | None) -> "tuple[str, JobClient]":
     """Return the name of an existing job, and a client for it."""
     from tideover.admin.client import JobClient
-    from tideover.job_token import load_token
     from tideover.store.commit_log import CommitLog
     from tideover.store.location import open_store
+    from tideover.support.job_token import load_token
 
     token = load_token(token_file)
     job_name = find_only_job(location) if job is None else job

@@ -18,8 +18,8 @@ from tideover.cli.options import (
     create_option,
     parse_positive_duration,
 )
-from tideover.console import print_message
 from tideover.errors import ConfigurationError, StoreError
+from tideover.support.console import print_message
 
 if TYPE_CHECKING:
     from tideover.admin.client import JobClient

@@ -29,8 +29,8 @@ from tideover.cli import (
     verify,
 )
 from tideover.cli.options import ProgramCommand
-from tideover.console import print_message
 from tideover.errors import TideoverError
+from tideover.support.console import print_message
 
 app = typer.Typer(
     help="Keeps tightly coupled simulations running on preemptible machines.",

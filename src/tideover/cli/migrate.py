@@ -12,8 +12,8 @@ import typer
 
 from tideover.archive.migration.options import MigrationOptions
 from tideover.cli.removed import REMOVED_CHECKS, REMOVED_OPTIONS
-from tideover.console import print_message
 from tideover.errors import ConfigurationError
+from tideover.support.console import print_message
 
 if TYPE_CHECKING:
     from tideover.store.base import Store
@@ -136,8 +136,8 @@ def _finish_job(
 def _open_job(arguments: dict[str, Any]) -> "tuple[Store, str, str | None]":
     """Return the job's store, its name and its token."""
     from tideover.agent.startup.program import Program, get_default_job_name
-    from tideover.job_token import load_token
     from tideover.store.location import open_store, resolve_location
+    from tideover.support.job_token import load_token
 
     target, *words = [sys.executable, "-m"] * arguments["is_module"] + [*arguments["command"]]
     program = Program(target=target, arguments=tuple(words), launch_directory=os.getcwd())

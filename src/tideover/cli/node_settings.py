@@ -18,12 +18,12 @@ from tideover.agent.startup.program import STORE_NAME, get_default_job_name
 from tideover.archive.migration.options import decode_migration_options
 from tideover.cli.options import JobOptions
 from tideover.cli.program_options import create_program, is_encodable
-from tideover.console import print_message
 from tideover.errors import ConfigurationError
 from tideover.protocol.parameters import DEFAULT_STEP_TIMEOUT_SECONDS, Parameters
 from tideover.protocol.records import STORE_COMMIT_COUNT
 from tideover.store.location import resolve_location
-from tideover.units import format_duration
+from tideover.support.console import print_message
+from tideover.support.units import format_duration
 
 # Process start-up and scheduling delays do not shrink with the time scale.
 _MIN_SCALED_SECONDS = 2.0

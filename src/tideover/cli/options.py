@@ -14,12 +14,12 @@ from typing import Annotated, Any, Literal
 import typer
 from typer.core import TyperCommand
 
-from tideover import units
-from tideover.checks import Check
 from tideover.cli.commands import split_commands
 from tideover.cli.layout import resolve_layout
 from tideover.cli.removed import REMOVED_CHECKS, REMOVED_FLAGS, REMOVED_OPTIONS, describe_removal
 from tideover.errors import ConfigurationError
+from tideover.support import units
+from tideover.support.checks import Check
 
 DEFAULT_STORE = "./tideover-store"
 

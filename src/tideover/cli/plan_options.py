@@ -9,12 +9,12 @@ from typing import Annotated, Any
 
 import msgspec
 
-from tideover import units
 from tideover.cli import options
 from tideover.cli.options import JobOptions, parse_positive_duration
 from tideover.errors import ConfigurationError
 from tideover.planner.inputs import Inputs
 from tideover.planner.labels import INPUT_LABELS
+from tideover.support import units
 
 _JOB_SETTINGS = (
     *("replicas", "checkpoint_interval", "store_interval", "max_loss"),

@@ -13,10 +13,10 @@ from tideover.cli.commands import CommandText, split_commands
 from tideover.cli.options import JobOptions
 from tideover.errors import ConfigurationError
 from tideover.forwarding.build import build_libraries as build_forwarding_libraries
-from tideover.job_token import get_default_token_file
 from tideover.mpi.service import build_libraries
 from tideover.sandbox.machine import check_machine
 from tideover.supervisor.messages import RankCommand
+from tideover.support.job_token import get_default_token_file
 
 _ELF_MAGIC = b"\x7fELF"
 _LAUNCHERS = ("mpiexec", "mpirun", "srun")

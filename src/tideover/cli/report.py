@@ -43,8 +43,8 @@ def write_report(
     from tideover.analysis.log_scan import read_condensed_entries
     from tideover.analysis.report.bill import estimate_bill
     from tideover.analysis.report.page import render_page
-    from tideover.job_token import load_token
     from tideover.store.location import open_store
+    from tideover.support.job_token import load_token
 
     token = load_token(token_file)
     job_name = find_only_job(store) if job is None else job

@@ -6,7 +6,6 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from tideover import units
 from tideover.cli.cluster_settings import create_cluster_settings
 from tideover.cli.console import INTERRUPTED_EXIT_CODE
 from tideover.cli.options import (
@@ -17,8 +16,9 @@ from tideover.cli.options import (
     parse_factor,
 )
 from tideover.cli.resume_command import format_resume_command
-from tideover.console import print_message
 from tideover.errors import StoreError
+from tideover.support import units
+from tideover.support.console import print_message
 
 if TYPE_CHECKING:
     from tideover.agent.settings import NodeSettings

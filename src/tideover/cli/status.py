@@ -13,7 +13,7 @@ from tideover.cli.job_lookup import open_job
 from tideover.cli.options import DEFAULT_STORE, StoredJobOption, StoreOption, TokenFileOption
 from tideover.cli.resume_command import COMMAND_PLACEHOLDER
 from tideover.errors import StoreError
-from tideover.units import format_duration, format_size
+from tideover.support.units import format_duration, format_size
 
 if TYPE_CHECKING:
     from tideover.admin.client import JobClient

@@ -9,14 +9,14 @@ from typing import Annotated
 import typer
 
 from tideover.cli.options import parse_listen_address
-from tideover.job_token import (
+from tideover.support.job_token import (
     TOKEN_VARIABLE,
     get_default_token_file,
     get_environment_token,
     load_or_create_token,
 )
-from tideover.notice_signals import ignore_scheduler_signals
-from tideover.units import format_size, parse_rate
+from tideover.support.notice_signals import ignore_scheduler_signals
+from tideover.support.units import format_size, parse_rate
 
 app = typer.Typer(no_args_is_help=True)
 

@@ -13,7 +13,7 @@ import typer
 from tideover.cli.cluster_settings import create_cluster_settings
 from tideover.cli.console import INTERRUPTED_EXIT_CODE
 from tideover.cli.options import JobOptions, add_job_options, create_count_option
-from tideover.console import print_message
+from tideover.support.console import print_message
 
 if TYPE_CHECKING:
     from tideover.launcher.settings import ClusterSettings

@@ -7,11 +7,11 @@ import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
-from tideover.alignment import round_up
 from tideover.checkpoint.pages import PAGE_BYTES, PageReader, PageWriter, compute_section_bound
 from tideover.errors import CorruptDataError
 from tideover.image.records import PageRun
 from tideover.support import procfs
+from tideover.support.alignment import round_up
 from tideover.support.libc import Call, get_address, transfer_memory
 
 Range = tuple[int, int]  # Start and end, in bytes.

@@ -7,7 +7,6 @@ import struct
 from collections.abc import Callable, Iterator, Sequence
 from typing import TypeVar
 
-from tideover.alignment import round_up
 from tideover.image.contents import PagePlan, PageSections, ReadInto, find_shared_ranges
 from tideover.image.errors import RestoreError
 from tideover.image.records import (
@@ -18,6 +17,7 @@ from tideover.image.records import (
     SystemVObjects,
 )
 from tideover.support import procfs
+from tideover.support.alignment import round_up
 from tideover.support.libc import PAGE_SIZE, Call, call_kernel
 
 _Object = TypeVar("_Object", bound=SystemVObject)

@@ -13,7 +13,7 @@ import tempfile
 from pathlib import Path
 
 from tideover.mpi.interface.build import build_libraries
-from tideover.system_calls import open_process_descriptor
+from tideover.support.libc import open_process_descriptor
 
 _PR_SET_PTRACER = 0x59616D61
 

@@ -14,7 +14,6 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from tideover.agent.connections.framing import ProtocolError, receive_frame
 from tideover.agent.supervisor_messages import (
     AgentFailed,
     BreakpointReached,
@@ -27,6 +26,7 @@ from tideover.agent.supervisor_messages import (
     StatusChanged,
     ToSupervisor,
 )
+from tideover.connections.framing import ProtocolError, receive_frame
 from tideover.errors import TideoverError
 from tideover.launcher.fork_client import ForkClient
 from tideover.launcher.fork_messages import StartNode

@@ -9,7 +9,7 @@ from tideover.launcher.cluster import LAUNCHER_ID, Cluster, Observer
 from tideover.protocol import history
 from tideover.store.base import Store
 from tideover.store.event_log import MERGE_PERIOD_SECONDS, EventLogWriter
-from tideover.ticks import wait_for_tick
+from tideover.support.ticks import wait_for_tick
 
 FLUSH_PERIOD_SECONDS = 1.0
 

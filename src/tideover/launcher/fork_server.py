@@ -31,8 +31,8 @@ from tideover.launcher.fork_messages import (
     StartNode,
 )
 from tideover.launcher.helper_process import connect_to_launcher
-from tideover.notice_signals import NOTICE_SIGNALS
-from tideover.system_calls import adopt_orphans
+from tideover.support.libc import adopt_orphans
+from tideover.support.notice_signals import NOTICE_SIGNALS
 
 _HANDLED_SIGNALS = (signal.SIGCHLD, signal.SIGHUP, signal.SIGINT, *NOTICE_SIGNALS)
 

@@ -21,7 +21,7 @@ from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
 from tideover.store.location import is_directory_location, read_service_endpoint
 from tideover.store.slots import get_slot_key, read_last_slot
-from tideover.ticks import get_tick_delay
+from tideover.support.ticks import get_tick_delay
 
 RENEWAL_SECONDS = 2.0
 LEASE_SECONDS = 10.0

@@ -33,14 +33,14 @@ from tideover.launcher.log_observer import LogObserver
 from tideover.launcher.preparation import find_next_node_index, prepare_job
 from tideover.launcher.settings import ClusterSettings
 from tideover.launcher.store_process import ServerSettings, StoreProcess
-from tideover.notice_signals import NOTICE_SIGNALS
 from tideover.protocol.history import JobEnded
 from tideover.protocol.records import JobDescription, Outcome
 from tideover.protocol.status import JobStatus
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
 from tideover.store.event_log import iterate_events
-from tideover.ticks import get_tick_delay
+from tideover.support.notice_signals import NOTICE_SIGNALS
+from tideover.support.ticks import get_tick_delay
 
 EXIT_GRACE_SECONDS = 3.0
 

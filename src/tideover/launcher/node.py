@@ -9,8 +9,8 @@ import socket
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from tideover.agent.connections.framing import encode_frame
 from tideover.agent.supervisor_messages import DeliverNotice, FromSupervisor, SetPartition
+from tideover.connections.framing import encode_frame
 
 
 @dataclass

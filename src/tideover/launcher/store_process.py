@@ -13,7 +13,7 @@ import uvloop
 from tideover.errors import StoreError
 from tideover.launcher.fork_messages import MAX_MESSAGE_BYTES
 from tideover.launcher.helper_process import HelperProcess, connect_to_launcher
-from tideover.notice_signals import NOTICE_SIGNALS
+from tideover.support.notice_signals import NOTICE_SIGNALS
 
 
 class ServerSettings(msgspec.Struct, frozen=True):

@@ -8,7 +8,7 @@ import functools
 import typing
 from typing import Annotated, Any, Generic, NamedTuple, Self, TypeAlias, TypeVar
 
-from tideover.alignment import round_up
+from tideover.support.alignment import round_up
 
 Item = TypeVar("Item")
 

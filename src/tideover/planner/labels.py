@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 from typing import Any
 
-from tideover.units import format_duration, format_size
+from tideover.support.units import format_duration, format_size
 
 
 def _format_rate(bytes_per_second: float) -> str:

@@ -6,7 +6,7 @@ from typing import Any
 from tideover.analysis.pages import create_environment, format_signature
 from tideover.planner.plan import Plan
 from tideover.planner.tables import describe_recommendation, list_tables
-from tideover.units import format_duration
+from tideover.support.units import format_duration
 
 PLOT_WIDTH, PLOT_HEIGHT = 720, 260
 MAX_TICK_COUNT = 6

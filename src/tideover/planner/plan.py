@@ -22,7 +22,7 @@ from tideover.planner.simulation import CAUSES, EVENTS, Simulation
 from tideover.planner.timing import Timing
 from tideover.protocol.intervals import compute_max_checkpoint_interval
 from tideover.protocol.parameters import Parameters
-from tideover.units import format_duration
+from tideover.support.units import format_duration
 
 # A prediction averages as many runs as have about this many checkpoints and losses together.
 EVENT_BUDGET = 8000

@@ -7,7 +7,7 @@ from tideover.analysis.bill import format_cost, list_bill_rows
 from tideover.planner.labels import INPUT_LABELS
 from tideover.planner.plan import Plan, Prediction
 from tideover.planner.simulation import CAUSES
-from tideover.units import format_duration, format_size
+from tideover.support.units import format_duration, format_size
 
 BAR_WIDTH = 40
 NO_FINISH = "never finishes"

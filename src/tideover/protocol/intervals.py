@@ -5,7 +5,7 @@ import math
 from tideover.protocol.messages import Measurements
 from tideover.protocol.parameters import Parameters
 from tideover.protocol.takeover_policy import compute_commit_latency
-from tideover.units import format_duration
+from tideover.support.units import format_duration
 
 # Priors: 5% of the reclaims on 64 nodes, one per 40 minutes, come without notice, and a loss that
 # takes every copy of a piece happens about once a day.

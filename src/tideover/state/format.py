@@ -11,8 +11,8 @@ from typing import Any, TypeAlias
 import msgspec
 import numpy as np
 
-from tideover.alignment import round_up
 from tideover.errors import CorruptDataError
+from tideover.support.alignment import round_up
 
 ALIGNMENT = 64
 # The data precedes the header, so that its position does not depend on the values in the header.

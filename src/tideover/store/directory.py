@@ -37,7 +37,7 @@ from tideover.store.staging import (
     sync_path,
     translate_os_errors,
 )
-from tideover.system_calls import read_birth_time
+from tideover.support.libc import read_birth_time
 
 _FSTAB_PATH = Path("/etc/fstab")
 _READ_SIZE = 4 << 20

@@ -16,11 +16,11 @@ from typing import NamedTuple
 
 import msgspec
 
-from tideover.console import print_message
 from tideover.errors import CorruptDataError, StoreError
 from tideover.protocol.history import AnyEntry, Entry, Problem, StepReached
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
+from tideover.support.console import print_message
 
 MERGE_PERIOD_SECONDS = 10.0
 SAMPLE_BATCH_COUNT = 10

@@ -3,11 +3,11 @@
 import contextlib
 from collections.abc import Iterable
 
-from tideover.console import print_message
 from tideover.errors import StoreError
 from tideover.protocol.records import Outcome
 from tideover.store.base import Bytes, Store
 from tideover.store.commit_log import CommitLog
+from tideover.support.console import print_message
 
 EVIDENCE_DIRECTORY_NAME = "failures"
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from tideover.supervisor.reservation import CoreReservation
 from tideover.support import procfs
-from tideover.ticks import get_tick_delay
+from tideover.support.ticks import get_tick_delay
 from tideover.tracing.affinity import HiddenAffinities
 
 CHECK_PERIOD_SECONDS = 1.0

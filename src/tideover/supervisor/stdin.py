@@ -7,7 +7,7 @@ import struct
 import termios
 
 from tideover.errors import ProgramError
-from tideover.units import format_size
+from tideover.support.units import format_size
 
 _WRITE_BYTES = 1 << 16
 

@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from tideover.system_calls import create_memory_file
+from tideover.support.libc import create_memory_file
 
 Decoded = TypeVar("Decoded")
 

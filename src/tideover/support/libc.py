@@ -15,10 +15,14 @@ __all__ = [
     "PAGE_SIZE",
     "Call",
     "FileIdentity",
+    "adopt_orphans",
     "call_kernel",
     "copy_descriptor",
+    "create_memory_file",
     "get_address",
+    "open_process_descriptor",
     "open_signal_descriptor",
+    "read_birth_time",
     "read_cached_size",
     "read_file_identity",
     "read_memory",
@@ -32,8 +36,11 @@ _MAX_TRANSFER_BYTES = 1 << 30  # Below MAX_RW_COUNT, at which the kernel shorten
 _AT_FDCWD, _AT_STATX_DONT_SYNC, _STATX_TYPE, _STATX_INO = -100, 0x4000, 0x1, 0x100
 _STATX_SIZE = 0x200
 _STATX_FIELDS = struct.Struct("28xH2xQ96xII112x")  # stx_mode, stx_ino and stx_dev of struct statx
+_STATX_BTIME, _STATX_BIRTH_TIME = 0x800, struct.Struct("I76xqI164x")  # stx_mask and stx_btime
+_MFD_CLOEXEC, _PR_SET_CHILD_SUBREAPER = 1, 36
 
-_system_call = ctypes.CDLL(None, use_errno=True).syscall
+_libc = ctypes.CDLL(None, use_errno=True)
+_system_call = _libc.syscall
 _system_call.restype = ctypes.c_long
 _system_call.argtypes = [ctypes.c_long] + [ctypes.c_void_p] * 6
 
@@ -61,9 +68,24 @@ def get_address(buffer: Any) -> int:
     return ctypes.addressof(ctypes.c_char.from_buffer(buffer))
 
 
+def create_memory_file(name: str) -> int:
+    """Return the close-on-exec descriptor of an empty anonymous file."""
+    return call_kernel(Call.MEMFD_CREATE, name.encode(), _MFD_CLOEXEC)
+
+
+def open_process_descriptor(pid: int) -> int:
+    """Return a descriptor that becomes readable when `pid` exits."""
+    return call_kernel(Call.PIDFD_OPEN, pid, 0)
+
+
+def adopt_orphans() -> None:
+    """Make this process the parent of each descendant whose own parent ends."""
+    call_kernel(Call.PRCTL, _PR_SET_CHILD_SUBREAPER, 1)
+
+
 def copy_descriptor(pid: int, descriptor: int) -> int:
     """Return a close-on-exec duplicate of `descriptor` of process `pid`."""
-    process_descriptor = call_kernel(Call.PIDFD_OPEN, pid, 0)
+    process_descriptor = open_process_descriptor(pid)
     try:
         return call_kernel(Call.PIDFD_GETFD, process_descriptor, descriptor, 0)
     finally:
@@ -90,6 +112,14 @@ def read_cached_size(path: bytes) -> int:
     buffer = ctypes.create_string_buffer(_STATX_FIELDS.size)
     call_kernel(Call.STATX, _AT_FDCWD, path, _AT_STATX_DONT_SYNC, _STATX_SIZE, buffer)
     return int.from_bytes(buffer.raw[40:48], "little")
+
+
+def read_birth_time(path: bytes) -> int:
+    """Return when `path` was created, in nanoseconds, or 0 if that is not recorded."""
+    buffer = ctypes.create_string_buffer(_STATX_BIRTH_TIME.size)
+    _libc.statx(_AT_FDCWD, path, 0, _STATX_BTIME, buffer)  # A store may be on any architecture.
+    mask, seconds, nanoseconds = _STATX_BIRTH_TIME.unpack(buffer)
+    return int(seconds * 10**9 + nanoseconds) if mask & _STATX_BTIME else 0
 
 
 def transfer_memory(

@@ -3,8 +3,8 @@
 import mmap
 import os
 
-from tideover.alignment import round_up
-from tideover.system_calls import create_memory_file
+from tideover.support.alignment import round_up
+from tideover.support.libc import create_memory_file
 from tideover.transport.engine.rings import CELL_COUNT, CELL_STRIDE, SLOT_COUNT, SLOT_SIZE
 from tideover.transport.engine.state import Ring, Word
 

@@ -4,10 +4,10 @@ import asyncio
 
 from tideover.admin.client import JobClient
 from tideover.admin.operations import Operation
-from tideover.agent.tasks import run_in_thread
 from tideover.launcher.node import Node
 from tideover.protocol import history
 from tideover.store.location import open_store
+from tideover.support.tasks import run_in_thread
 from tideover.verify.driver import Driver
 from tideover.verify.result import Result
 

@@ -12,10 +12,10 @@ import time
 from collections.abc import Callable, Hashable, Iterable, Iterator
 
 from tideover.agent.cache.mappings import allocate_huge_pages, map_file
-from tideover.alignment import round_up
 from tideover.errors import ConfigurationError
-from tideover.system_calls import create_memory_file
-from tideover.units import format_size
+from tideover.support.alignment import round_up
+from tideover.support.libc import create_memory_file
+from tideover.support.units import format_size
 
 # A buffer that this many captures have not used is freed.
 MAX_IDLE_CAPTURES = 4

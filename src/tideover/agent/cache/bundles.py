@@ -7,11 +7,11 @@ from collections.abc import Callable, Iterator, Sequence
 
 from tideover.agent.cache.buffers import Buffer, BufferPool
 from tideover.agent.cache.cores import RankCores
-from tideover.agent.tasks import gather_all
 from tideover.protocol import events
 from tideover.protocol.identifiers import BundleKey
 from tideover.store.checkpoints import PieceEntry, compute_bundle_digest
 from tideover.store.digests import combine_part_digests, compute_part_digest, count_parts, get_part
+from tideover.support.tasks import gather_all
 
 MIN_SHARE_BYTES = 4 << 20
 

@@ -5,10 +5,10 @@ from collections.abc import Sequence
 
 from tideover.agent.cache.buffers import CacheError, get_capacity
 from tideover.agent.context import NodeContext
+from tideover.agent.memory import read_memory
 from tideover.agent.settings import NodeSettings
 from tideover.agent.startup.file_systems import is_in_memory
-from tideover.memory import read_memory
-from tideover.units import format_size
+from tideover.support.units import format_size
 
 # Left to the operating system and to the growth of the ranks.
 MEMORY_RESERVE_SHARE = 0.15

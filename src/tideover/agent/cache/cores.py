@@ -11,8 +11,8 @@ import os
 from collections.abc import Callable
 from typing import Any, TypeVar
 
-from tideover.agent.tasks import run_in_thread
-from tideover.alignment import round_up
+from tideover.support.alignment import round_up
+from tideover.support.tasks import run_in_thread
 
 Result = TypeVar("Result")
 

@@ -1,22 +1,15 @@
 """The Linux calls that `mmap` lacks: huge pages for memory files, and mappings at a set address."""
 
-import ctypes
 import mmap
 import os
 
-from tideover.alignment import round_up
+from tideover.support.alignment import round_up
+from tideover.support.libc import Call, call_kernel, get_address
 
 HUGE_PAGE_BYTES = 2 << 20
 
 _MAP_FIXED = 0x10
 _MADV_COLLAPSE = 25
-_FAILED = ctypes.c_void_p(-1).value
-
-_libc = ctypes.CDLL(None, use_errno=True)
-_pointer, _size, _int = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int
-_libc.mmap.restype = _pointer
-_libc.mmap.argtypes = [_pointer, _size, _int, _int, _int, ctypes.c_int64]
-_libc.madvise.argtypes = [_pointer, _size, _int]
 
 
 class AlignedMemory(mmap.mmap):
@@ -34,7 +27,7 @@ class AlignedMemory(mmap.mmap):
 
     def __new__(cls, byte_count: int) -> "AlignedMemory":
         memory = super().__new__(cls, -1, byte_count + HUGE_PAGE_BYTES, flags=mmap.MAP_PRIVATE)
-        address = ctypes.addressof(ctypes.c_char.from_buffer(memory))
+        address = get_address(memory)
         memory.address = round_up(address, HUGE_PAGE_BYTES)
         memory.start = memory.address - address
         return memory
@@ -43,7 +36,7 @@ class AlignedMemory(mmap.mmap):
 def map_file_at(address: int, byte_count: int, flags: int, descriptor: int, offset: int) -> None:
     """Atomically replace the mapping at `address`."""
     protection = mmap.PROT_READ | mmap.PROT_WRITE
-    _check(_libc.mmap(address, byte_count, protection, flags | _MAP_FIXED, descriptor, offset))
+    call_kernel(Call.MMAP, address, byte_count, protection, flags | _MAP_FIXED, descriptor, offset)
 
 
 def map_file(descriptor: int, byte_count: int, *, is_populated: bool) -> memoryview:
@@ -67,10 +60,8 @@ def allocate_huge_pages(descriptor: int, byte_count: int) -> bool:
         os.pwrite(descriptor, b"\0", offset)  # The kernel does not collapse an empty range.
     with AlignedMemory(byte_count) as memory:
         map_file_at(memory.address, byte_count, mmap.MAP_SHARED, descriptor, 0)
-        # mmap.madvise would hold the interpreter's lock.
-        return bool(_libc.madvise(memory.address, byte_count, _MADV_COLLAPSE) == 0)
-
-
-def _check(result: int) -> None:
-    if result == _FAILED:
-        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+        try:  # mmap.madvise would hold the interpreter's lock.
+            call_kernel(Call.MADVISE, memory.address, byte_count, _MADV_COLLAPSE)
+        except OSError:
+            return False
+    return True

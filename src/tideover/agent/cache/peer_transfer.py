@@ -22,21 +22,21 @@ import msgspec
 from tideover.agent.cache.buffers import Buffer, CacheTruncatedError, get_capacity
 from tideover.agent.cache.bundles import Bundle, Part, create_entries, split_parts
 from tideover.agent.cache.capacity import belongs_on_disk, check_replica_room
-from tideover.agent.connections.framing import (
+from tideover.agent.context import NodeContext
+from tideover.connections.framing import (
     encode_frame,
     receive_frame,
     receive_frame_blocking,
     receive_into_blocking,
 )
-from tideover.agent.connections.requests import PiecesRequest
-from tideover.agent.context import NodeContext
-from tideover.agent.tasks import gather_all, run_in_thread
-from tideover.alignment import round_up
+from tideover.connections.requests import PiecesRequest
 from tideover.errors import CorruptDataError
 from tideover.protocol.identifiers import BundleKey
 from tideover.protocol.messages import Source
 from tideover.store.checkpoints import PieceEntry
 from tideover.store.digests import PART_BYTES, PART_DIGEST_BYTES, compute_part_digest, get_part
+from tideover.support.alignment import round_up
+from tideover.support.tasks import gather_all, run_in_thread
 
 # On a capped link, a stream must not be silent for as long as a whole part takes.
 PACED_BYTES = 512 << 10

@@ -6,9 +6,9 @@ from tideover.agent.cache.buffers import Buffer, get_capacity
 from tideover.agent.cache.bundles import Bundle
 from tideover.agent.cache.capacity import count_cached_copies, count_pinned_copies
 from tideover.agent.context import NodeContext
-from tideover.agent.tasks import run_in_thread
-from tideover.alignment import round_up
 from tideover.errors import ConfigurationError
+from tideover.support.alignment import round_up
+from tideover.support.tasks import run_in_thread
 
 
 async def spill_bundle(context: NodeContext, bundle: Bundle) -> None:

@@ -8,13 +8,13 @@ from collections.abc import Callable, Sequence
 from tideover.agent.cache.buffers import Buffer
 from tideover.agent.cache.bundles import Bundle, split_indices
 from tideover.agent.context import NodeContext
-from tideover.agent.tasks import gather_all, run_in_thread
 from tideover.errors import StoreError
 from tideover.protocol.identifiers import BundleKey
 from tideover.store.checkpoints import CheckpointStore, PieceEntry
 from tideover.store.s3_settings import CONCURRENT_PART_COUNT, PART_SIZE
 from tideover.store.throttle import TokenBucket
 from tideover.store.upload_window import UploadWindow
+from tideover.support.tasks import gather_all, run_in_thread
 
 STREAM_COUNT = 4
 # How soon a waiting upload notices a higher rate or its cancellation.

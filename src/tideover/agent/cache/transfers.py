@@ -8,12 +8,12 @@ from tideover.agent.cache.bundles import Bundle
 from tideover.agent.cache.peer_transfer import BundleMissingError, PeerFetch
 from tideover.agent.cache.store_transfer import StoreFetch, TransferCancelledError, Upload
 from tideover.agent.context import NodeContext
-from tideover.agent.tasks import run_in_thread
 from tideover.errors import CorruptDataError, StoreError
 from tideover.protocol import events, history, instructions
 from tideover.protocol.identifiers import BundleKey
 from tideover.store.checkpoints import PieceEntry, compute_bundle_digest
 from tideover.store.throttle import TokenBucket
+from tideover.support.tasks import run_in_thread
 
 Fetch = PeerFetch | StoreFetch
 

@@ -6,7 +6,6 @@ import time
 from tideover.agent.context import NodeContext
 from tideover.agent.evidence import RETRY_TIMEOUTS, EvidenceUpload
 from tideover.agent.files.store_requests import PollDelay
-from tideover.agent.tasks import gather_all, run_in_thread
 from tideover.errors import StoreError
 from tideover.filesystem.content.piece import FilePiece
 from tideover.filesystem.content.stored_records import get_record_prefix
@@ -16,6 +15,7 @@ from tideover.filesystem.publication.publishers import select_share
 from tideover.filesystem.publication.receipts import read_receipts
 from tideover.filesystem.settings import FileServerSettings
 from tideover.store.evidence import EvidenceStore
+from tideover.support.tasks import gather_all, run_in_thread
 
 # For another group's upload of its piece, once that has started.
 UPLOAD_TIMEOUT_SECONDS = 600.0

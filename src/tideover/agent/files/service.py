@@ -9,13 +9,12 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from tideover.agent.cache.buffers import Buffer, CacheError
-from tideover.agent.connections.requests import FileRequest
 from tideover.agent.context import NodeContext
 from tideover.agent.files.evidence import upload_evidence
 from tideover.agent.files.server_link import Result, ServerLink
 from tideover.agent.files.store_requests import StoreRequests
-from tideover.agent.tasks import run_in_thread
 from tideover.checkpoint.piece import PieceLabel
+from tideover.connections.requests import FileRequest
 from tideover.errors import CorruptDataError
 from tideover.filesystem import agent_messages as messages
 from tideover.filesystem.content.piece import read_piece
@@ -24,6 +23,7 @@ from tideover.filesystem.settings import FileServerSettings
 from tideover.protocol import events, history
 from tideover.protocol.identifiers import Epoch
 from tideover.protocol.messages import Failure, LinkFailure, Plan, Route
+from tideover.support.tasks import run_in_thread
 
 EVIDENCE_ID = "evidence"  # In place of a checkpoint id.
 

@@ -15,7 +15,6 @@ import msgspec
 import xxhash
 
 from tideover.agent.files.installers import RUNTIME_PACKAGE_NAME, Installation, read_installation
-from tideover.checks import Check
 from tideover.errors import ConfigurationError
 from tideover.filesystem.content.stored_records import (
     get_record_prefix,
@@ -24,6 +23,7 @@ from tideover.filesystem.content.stored_records import (
 )
 from tideover.sandbox.settings import SPECIAL_DIRECTORIES, list_read_only_directories
 from tideover.store.base import Store
+from tideover.support.checks import Check
 
 MAX_LISTED_COUNT = 10
 # The newest files without an installer are hashed up to these totals. Any other needs its mtime.

@@ -3,7 +3,7 @@
 from tideover.protocol import history
 from tideover.protocol.records import Record
 from tideover.protocol.status import JobStatus
-from tideover.units import format_duration
+from tideover.support.units import format_duration
 
 _TAKEOVER_METHODS = {"copy": "stop-and-copy", "live": "live takeover", "pause": "after a pause"}
 _RECOVERY_VERBS = {

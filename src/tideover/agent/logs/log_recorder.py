@@ -6,12 +6,12 @@ import time
 
 from tideover.agent.logs.descriptions import describe_entry
 from tideover.agent.supervisor_messages import ErrorTextPrinted, LinesPrinted
-from tideover.agent.tasks import run_in_thread
 from tideover.errors import StoreError
 from tideover.protocol import history
 from tideover.store.base import Store
 from tideover.store.rank_logs import ErrorText, Marker, OutputLines, RankLogWriter
-from tideover.ticks import get_tick_delay
+from tideover.support.tasks import run_in_thread
+from tideover.support.ticks import get_tick_delay
 
 MIN_FLUSH_SECONDS = 1.0
 # All writers of a job together stay below this rate, apart from checkpoints and full batches.

@@ -13,20 +13,20 @@ from typing import Protocol
 import msgspec
 
 from tideover.agent import supervisor_messages as messages
-from tideover.agent.connections.framing import encode_frame, receive_frame_blocking
 from tideover.agent.context import NodeContext
 from tideover.agent.logs.descriptions import describe_entry
 from tideover.agent.logs.line_writer import LineWriter, write_all
 from tideover.agent.logs.lines import LineFilter
 from tideover.agent.logs.log_recorder import LogRecorder
-from tideover.agent.tasks import run_in_thread
+from tideover.connections.framing import encode_frame, receive_frame_blocking
 from tideover.errors import StoreError
 from tideover.protocol.history import AnyEntry, Entry, Phase, PhaseStarted
 from tideover.protocol.records import JobDescription
 from tideover.protocol.status import JobStatus
 from tideover.store.base import Store
 from tideover.store.event_log import MERGE_PERIOD_SECONDS, EventLogWriter
-from tideover.ticks import wait_for_tick
+from tideover.support.tasks import run_in_thread
+from tideover.support.ticks import wait_for_tick
 
 EVENT_FLUSH_SECONDS = 1.0
 MAX_LINE_BATCH_BYTES = 1 << 20

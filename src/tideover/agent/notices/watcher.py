@@ -12,9 +12,9 @@ from tideover.agent.context import NodeContext
 from tideover.agent.notices.sources import SOURCE_ERRORS, SOURCES, NoticeSource
 from tideover.agent.settings import NoticeSettings
 from tideover.errors import ConfigurationError
-from tideover.notice_signals import NOTICE_SIGNALS
 from tideover.protocol import events, history
-from tideover.ticks import wait_for_tick
+from tideover.support.notice_signals import NOTICE_SIGNALS
+from tideover.support.ticks import wait_for_tick
 
 POLL_SECONDS = 1.0
 CONNECTION_ATTEMPT_COUNT = 10

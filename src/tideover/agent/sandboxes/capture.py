@@ -9,11 +9,11 @@ from tideover.agent.cache.bundles import Bundle
 from tideover.agent.context import NodeContext
 from tideover.agent.files.service import FileService
 from tideover.agent.sandboxes.incarnation import Incarnation
-from tideover.agent.tasks import gather_all, run_in_thread
 from tideover.checkpoint.piece import PieceLabel, PieceWriter, compute_piece_bound
 from tideover.filesystem.references import FileReference
 from tideover.protocol import events, instructions
 from tideover.supervisor import messages
+from tideover.support.tasks import gather_all, run_in_thread
 
 
 class Capture:

@@ -15,13 +15,13 @@ import msgspec
 
 from tideover.agent.context import NodeContext
 from tideover.agent.stdin import fetch_stdin
-from tideover.agent.tasks import run_in_thread
-from tideover.notice_signals import NOTICE_SIGNALS
 from tideover.sandbox.sandbox import STOP_SIGNAL
 from tideover.supervisor import messages
 from tideover.support.async_channel import AsyncChannel
 from tideover.support.channel import create_socket_pair
-from tideover.system_calls import create_memory_file, open_process_descriptor
+from tideover.support.libc import create_memory_file, open_process_descriptor
+from tideover.support.notice_signals import NOTICE_SIGNALS
+from tideover.support.tasks import run_in_thread
 
 ExpectedReply = TypeVar("ExpectedReply", bound=messages.Reply)
 

@@ -22,7 +22,6 @@ from tideover.agent.sandboxes.rank_links import RankLinks
 from tideover.agent.sandboxes.step_limit import StepLimit
 from tideover.agent.sandboxes.step_timer import StepTimer
 from tideover.agent.supervisor_messages import ErrorTextPrinted, LinesPrinted
-from tideover.agent.tasks import run_in_thread
 from tideover.errors import CorruptDataError
 from tideover.protocol import events, instructions
 from tideover.protocol.identifiers import Epoch
@@ -30,6 +29,7 @@ from tideover.protocol.messages import Failure, Plan, Progress
 from tideover.protocol.steps import Stage, get_stage, get_step
 from tideover.supervisor import messages
 from tideover.support.exits import describe_exit
+from tideover.support.tasks import run_in_thread
 
 MAX_REPORTED_CALLS = 4
 

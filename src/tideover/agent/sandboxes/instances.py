@@ -7,14 +7,14 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from tideover.agent.connections.requests import (
-    FileRequest,
-    RankRequest,
-)
 from tideover.agent.context import NodeContext
 from tideover.agent.sandboxes.instance import SandboxInstance
 from tideover.agent.sandboxes.slowdown import Slowdown, SlowdownMeter, StepMark
 from tideover.agent.supervisor_messages import ErrorTextPrinted, LinesPrinted
+from tideover.connections.requests import (
+    FileRequest,
+    RankRequest,
+)
 from tideover.protocol import history, instructions
 from tideover.protocol.messages import BackgroundWork, Plan, PlanHeader, Progress
 from tideover.protocol.steps import Stage, get_step

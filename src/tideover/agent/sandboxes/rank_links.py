@@ -13,9 +13,9 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import Protocol
 
-from tideover.agent.connections.requests import RankRequest
 from tideover.agent.context import NodeContext
 from tideover.agent.sandboxes import link_messages as messages
+from tideover.connections.requests import RankRequest
 from tideover.protocol import events
 from tideover.protocol.identifiers import Epoch
 from tideover.protocol.messages import LinkFailure, Plan, Route, Traffic

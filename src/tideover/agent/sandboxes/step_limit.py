@@ -9,7 +9,7 @@ import os
 import threading
 
 from tideover.protocol.steps import NO_LIMIT, STEP_COUNT_INDEX, Stage, encode_step, get_stage
-from tideover.system_calls import create_memory_file
+from tideover.support.libc import create_memory_file
 
 LIMIT_OFFSET = 0
 # Each rank has its own cache lines, after those of the limit.

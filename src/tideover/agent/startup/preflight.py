@@ -3,12 +3,12 @@
 import resource
 import socket
 
+from tideover.agent.memory import read_memory
 from tideover.agent.settings import NodeSettings
-from tideover.console import print_message
 from tideover.errors import ConfigurationError
-from tideover.listener import create_listener
-from tideover.memory import read_memory
-from tideover.units import format_size
+from tideover.support.console import print_message
+from tideover.support.listener import create_listener
+from tideover.support.units import format_size
 
 # Measured in journal/preflight.md. Memory is a lower bound, for a program without state.
 _BYTES_PER_PROCESS = 5_000_000

@@ -16,7 +16,6 @@ from tideover.agent.startup.input_comparison import compare_identities, list_log
 from tideover.agent.startup.preflight import check_address
 from tideover.agent.startup.program import compute_identity, describe_differences
 from tideover.agent.startup.rank_environment import NATIVE_LEVEL
-from tideover.checks import Check
 from tideover.errors import ConfigurationError, CorruptDataError, StoreError
 from tideover.protocol.records import FORMAT_VERSION, JobDescription, Record
 from tideover.store.base import Store, refuse_rejected_requests
@@ -25,6 +24,7 @@ from tideover.store.heartbeats import STATUS_KEY, read_status
 from tideover.store.keys import InvalidKeyError
 from tideover.store.output_access import OUTPUT_DIRECTORY_NAME
 from tideover.store.rank_logs import RERUN_MARKER_PREFIX, Marker, RankLogWriter
+from tideover.support.checks import Check
 from tideover.support.comparison import compute_file_digest
 
 # What an interrupted deletion leaves, or a node of the deleted job writes before it exits.

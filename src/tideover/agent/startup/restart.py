@@ -19,14 +19,14 @@ from tideover.archive.initial_commit import write_initial_commit
 from tideover.archive.leases import Leases
 from tideover.archive.migration.importer import ReleasedImport
 from tideover.archive.reader import CheckpointReader, StoredJob
-from tideover.console import print_message
 from tideover.errors import ConfigurationError, CorruptDataError, TideoverError
 from tideover.filesystem.content.piece import NEW_INPUT_SCOPE
 from tideover.protocol.identifiers import NO_BALLOT, format_epoch
 from tideover.protocol.records import JobDescription, Origin, Record, UpgradeKind
 from tideover.store.base import Store, refuse_rejected_requests
 from tideover.store.commit_log import CommitLog
-from tideover.units import format_size
+from tideover.support.console import print_message
+from tideover.support.units import format_size
 
 PROGRESS_INTERVAL_SECONDS = 10.0
 MAX_RENEWAL_SECONDS = 2.0  # A renewal also shows `clean` that the job is running.

@@ -7,7 +7,7 @@ import secrets
 import msgspec
 
 from tideover.admin.client import JobClient, list_known_nodes
-from tideover.agent.connections.requests import NonceRequest
+from tideover.connections.requests import NonceRequest
 from tideover.errors import ConfigurationError, StoreError
 from tideover.store.base import Store
 

@@ -29,12 +29,12 @@ from tideover.archive.migration.upgrade import (
 )
 from tideover.archive.released.checkpoint import ReleasedCheckpoint
 from tideover.archive.released.jobs import get_released_kind, is_released_job
-from tideover.checks import Check
-from tideover.console import print_message
 from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.protocol.records import FORMAT_VERSION, EarlierCommit, JobDescription, Record, Upgrade
 from tideover.store.base import Store, refuse_rejected_requests
 from tideover.store.commit_log import CommitLog
+from tideover.support.checks import Check
+from tideover.support.console import print_message
 
 
 class UpgradeRefusedError(ConfigurationError):

@@ -16,7 +16,7 @@ from tideover.analysis.report.nodes import NodeHistory, list_nodes
 from tideover.analysis.summary import Summary, summarize_index
 from tideover.protocol.history import Entry, JobEnded, NodeStarted
 from tideover.protocol.status import JobStatus
-from tideover.units import format_duration
+from tideover.support.units import format_duration
 
 MAX_MESSAGE_LENGTH = 4000
 

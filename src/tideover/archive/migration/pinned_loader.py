@@ -16,7 +16,7 @@ from typing import Any
 
 import msgspec
 
-from tideover.console import print_message
+from tideover.support.console import print_message
 
 SOURCES_NAME, VARIABLES_NAME, HEADER_NAME = "sources", "{rank}/variables", "{rank}/header"
 _PACKAGE = "tideover.pinned"

@@ -26,7 +26,6 @@ from tideover.archive.migration.generators import (
     restore_generators,
 )
 from tideover.archive.migration.pinned_loader import PinnedLoader
-from tideover.checks import Check
 from tideover.errors import ProgramError
 from tideover.filesystem.settings import IMPORT_DIRECTORY, OUTPUT_DIRECTORY
 from tideover.job.handle import Job, init
@@ -34,6 +33,7 @@ from tideover.job.importing import Import
 from tideover.job.records import RankRecord
 from tideover.job.variables import Variables, shares_memory
 from tideover.state.codec import StateOrigins, record_origins, restore_state
+from tideover.support.checks import Check
 
 RELEASED_NAME = "{rank}/released"
 FINISH_ADVICE = (

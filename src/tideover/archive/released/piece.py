@@ -10,9 +10,9 @@ import struct
 
 import msgspec
 
-from tideover.alignment import round_up
 from tideover.errors import CorruptDataError
 from tideover.state.constants import Identities
+from tideover.support.alignment import round_up
 
 _MAGIC = b"TDPIECE\x01"  # The last byte is the format version.
 _SUFFIX = struct.Struct("<8sQ")

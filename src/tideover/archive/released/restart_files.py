@@ -14,9 +14,9 @@ from typing import Literal
 
 import msgspec
 
-from tideover.alignment import round_up
 from tideover.archive.released.manifest import is_valid_path
 from tideover.errors import CorruptDataError
+from tideover.support.alignment import round_up
 
 _MAGIC = b"TDFILES\x01"  # The last byte is the format version.
 _SUFFIX = struct.Struct("<8sQ")

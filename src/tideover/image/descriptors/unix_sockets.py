@@ -9,7 +9,6 @@ import struct
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from tideover.alignment import round_up
 from tideover.errors import RetryError
 from tideover.image.descriptors.base import (
     DescriptorInspection,
@@ -27,6 +26,7 @@ from tideover.image.descriptors.sockets import (
 from tideover.image.errors import RestoreError
 from tideover.image.records import UnixSocket
 from tideover.image.state import Restoration
+from tideover.support.alignment import round_up
 
 # See sock_diag(7).
 _NETLINK_SOCK_DIAG, _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST = 4, 20, 1

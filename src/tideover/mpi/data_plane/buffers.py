@@ -2,7 +2,6 @@
 
 from mmap import PAGESIZE
 
-from tideover.alignment import round_up
 from tideover.mpi.data_plane.cache import check_pointer, find_datatype, set_error
 from tideover.mpi.data_plane.client import Call
 from tideover.mpi.data_plane.constants import (
@@ -16,6 +15,7 @@ from tideover.mpi.data_plane.state import Datatype, Plane, Request, Route, Stagi
 from tideover.native.functions import copy_bytes, native
 from tideover.native.heap import allocate, free
 from tideover.native.structures import Int32Array, Int64Array, get_size
+from tideover.support.alignment import round_up
 from tideover.transport.engine.packing import copy_runs
 
 # The bits of a buffer's use. `COPIES` gives it a copy even if it is contiguous.

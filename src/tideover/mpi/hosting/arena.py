@@ -7,7 +7,6 @@ import os
 import struct
 from typing import TypeVar
 
-from tideover.alignment import round_up
 from tideover.errors import ProgramError
 from tideover.mpi.data_plane.state import BUCKET_COUNT, Buckets, Plane
 from tideover.mpi.hosting.loader import read_engine_image
@@ -15,8 +14,8 @@ from tideover.mpi.settings import MpiSettings
 from tideover.native import heap
 from tideover.native.structures import Int32Array, Int64Array, Structure, get_size
 from tideover.support.address_space import RUNTIME_ADDRESSES, get_first_runtime_descriptor
-from tideover.support.libc import PAGE_SIZE, Call, call_kernel
-from tideover.system_calls import create_memory_file
+from tideover.support.alignment import round_up
+from tideover.support.libc import PAGE_SIZE, Call, call_kernel, create_memory_file
 from tideover.transport.engine import rings, sockets, state
 from tideover.transport.engine.messaging import create_ring
 from tideover.transport.shared_memory import ChannelLayout

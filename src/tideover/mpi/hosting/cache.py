@@ -4,7 +4,6 @@ import struct
 from collections import defaultdict
 from collections.abc import Sequence
 
-from tideover.alignment import round_up
 from tideover.mpi.calls import CommunicatorDescriptor, ControlPlane, DatatypeDescriptor
 from tideover.mpi.data_plane import constants
 from tideover.mpi.data_plane.cache import compute_bucket
@@ -24,6 +23,7 @@ from tideover.mpi.hosting.routes import fill_route
 from tideover.mpi.hosting.windows import load_window
 from tideover.mpi.settings import MpiSettings
 from tideover.native import heap
+from tideover.support.alignment import round_up
 
 Key = tuple[int, int, int, int, int]
 

@@ -10,10 +10,10 @@ from elftools.elf.elffile import ELFFile
 from elftools.elf.relocation import RelocationSection
 from elftools.elf.sections import SymbolTableSection
 
-from tideover.alignment import round_up
 from tideover.mpi.data_plane.dispatch import attach_engine, enter_engine
 from tideover.native import build
 from tideover.native.functions import get_entry_symbol
+from tideover.support.alignment import round_up
 from tideover.support.libc import PAGE_SIZE
 
 _WORD = struct.Struct("<q")

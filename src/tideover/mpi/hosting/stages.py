@@ -9,7 +9,6 @@ import zlib
 from collections.abc import Sequence
 from typing import TypeVar
 
-from tideover.alignment import round_up
 from tideover.mpi.calls import Callback, Invoke, Scratch
 from tideover.mpi.data_plane import client
 from tideover.mpi.data_plane.constants import FINISHED_TRANSFER
@@ -18,6 +17,7 @@ from tideover.mpi.data_plane.state import Communicator, Plane
 from tideover.mpi.hosting.cache import Cache
 from tideover.mpi.hosting.windows import encode_window
 from tideover.native.structures import Int64Array, Structure, get_fields, get_size
+from tideover.support.alignment import round_up
 from tideover.support.libc import PAGE_SIZE, read_memory, write_memory
 
 Remote = TypeVar("Remote", bound=Structure)

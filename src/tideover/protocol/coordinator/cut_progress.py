@@ -14,7 +14,7 @@ from tideover.protocol.coordinator.termination import Termination
 from tideover.protocol.records import Outcome
 from tideover.protocol.steps import Stage, get_stage, get_step
 from tideover.protocol.takeover_policy import BOUNDARY_TIMEOUT_SECONDS, compute_boundary_wait
-from tideover.units import format_duration
+from tideover.support.units import format_duration
 
 # The longest wait for a boundary, as a share of `max_loss_seconds` and of a warned node's slack.
 MAX_LOSS_SHARE = 0.1

@@ -8,7 +8,7 @@ from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Members
 from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.redundancy import Redundancy
-from tideover.units import format_duration
+from tideover.support.units import format_duration
 
 MAX_NAMED_NODE_COUNT = 3
 

@@ -9,7 +9,7 @@ from tideover.protocol.coordinator.failures import Failures
 from tideover.protocol.coordinator.hedging import Hedges
 from tideover.protocol.coordinator.hosts import Hosts
 from tideover.protocol.coordinator.loss_bound import LossBound
-from tideover.units import format_duration
+from tideover.support.units import format_duration
 
 # Without a spare, an eviction also costs the wait for a replacement.
 NO_SPARE_FACTOR = 4

@@ -9,12 +9,12 @@ from pathlib import Path
 from aiohttp import web
 
 from tideover.errors import ConfigurationError
-from tideover.listener import create_listener
 from tideover.store.directory import DirectoryStore
 from tideover.store.file_server.replies import ReplyLog
 from tideover.store.file_server.requests import RequestHandler, ServerState
 from tideover.store.file_server.signature import derive_secret_key
 from tideover.store.throttle import FairThrottle
+from tideover.support.listener import create_listener
 
 _UPLOAD_IDLE_SECONDS = 900
 _EXPIRY_INTERVAL_SECONDS = 60

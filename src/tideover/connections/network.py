@@ -9,11 +9,11 @@ from typing import TypeVar
 
 import msgspec
 
-from tideover.agent.connections.framing import encode_frame, receive_frame
-from tideover.agent.connections.handshake import Credentials
-from tideover.agent.connections.partition import Partition
-from tideover.agent.connections.requests import AnyRequest
-from tideover.agent.tasks import Tasks
+from tideover.connections.framing import encode_frame, receive_frame
+from tideover.connections.handshake import Credentials
+from tideover.connections.partition import Partition
+from tideover.connections.requests import AnyRequest
+from tideover.support.tasks import Tasks
 
 Decoded = TypeVar("Decoded")
 

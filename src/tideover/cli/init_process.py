@@ -4,7 +4,7 @@ import contextlib
 import os
 import signal
 
-from tideover.notice_signals import NOTICE_SIGNALS
+from tideover.support.notice_signals import NOTICE_SIGNALS
 
 _FORWARDED_SIGNALS = {*NOTICE_SIGNALS, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT}
 # A terminal sends its signals to the whole foreground process group, the child included.

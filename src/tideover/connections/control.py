@@ -7,13 +7,13 @@ from collections.abc import Callable
 
 import msgspec
 
-from tideover.agent.connections.framing import encode_frame, read_frame
-from tideover.agent.connections.network import Network
-from tideover.agent.connections.requests import ControlRequest
-from tideover.agent.tasks import Tasks
+from tideover.connections.framing import encode_frame, read_frame
+from tideover.connections.network import Network
+from tideover.connections.requests import ControlRequest
 from tideover.protocol import events
 from tideover.protocol.instructions import Connect
 from tideover.protocol.messages import ControlMessage
+from tideover.support.tasks import Tasks
 
 _decoder: msgspec.msgpack.Decoder[ControlMessage] = msgspec.msgpack.Decoder(ControlMessage)
 

@@ -10,7 +10,7 @@ import hmac
 import secrets
 import socket
 
-from tideover.agent.connections.framing import receive_exactly
+from tideover.connections.framing import receive_exactly
 from tideover.errors import ConfigurationError
 
 # Nodes connect only within one version. The requests of commands are the same in all versions.
