@@ -85,4 +85,4 @@ def test_spill_directory_in_memory_is_not_counted_as_disk():
     settings = replace(create_settings().node, cache_memory_bytes=1000)
     pool = SimpleNamespace(memory_budget_bytes=1000, spill_directory="/dev/shm")
     context = SimpleNamespace(settings=settings, cache=SimpleNamespace(pool=pool))
-    assert "and 0 B of disk" in capacity.check_cache_capacity(context, [1000])
+    assert capacity.measure_disk_budget(context) == 0

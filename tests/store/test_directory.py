@@ -82,7 +82,6 @@ def test_reader_syncs_a_record_and_an_index_before_it_relies_on_them(store, syst
     checkpoints.write_index(key, [])
     for read, directory in (
         (CommitLog(store).read_tail, "log/id"),
-        (lambda: checkpoints.has_bundle(key), "checkpoints/id/1-1-1/index"),
         (lambda: checkpoints.list_bundles(key[0]), "checkpoints/id/1-1-1/index"),
     ):
         system_calls.clear()

@@ -197,13 +197,11 @@ def _join_job(
             upgraded = upgrade_job(store, proposed, settings, lease_seconds, _check_notice)
             job = register_job(store, add_origin(upgraded, settings, store), settings)
             share_output(store, settings.output_umask)
-            step = import_origin(
+            import_origin(
                 settings, store, job, lease_seconds=lease_seconds, check_interruption=_check_notice
             )
             settings, outcome = (
-                replace(
-                    settings, seed=job.seed, imported_step=step, reduction_order=job.reduction_order
-                ),
+                replace(settings, reduction_order=job.reduction_order),
                 None,
             )
             settings = replace(settings, has_piped_stdin=job.has_piped_stdin)

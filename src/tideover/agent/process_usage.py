@@ -1,4 +1,4 @@
-"""The memory and CPU time of the agent's descendants, whichever way their ranks are protected."""
+"""The memory and CPU time of the agent's descendants."""
 
 import contextlib
 import math

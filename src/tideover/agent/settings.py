@@ -51,9 +51,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
         restart_step: The step of that job's checkpoint; None for its newest.
         is_state_only: Import although that job's steps have changed more than `state` and files.
         output_umask: The umask of the published output; None leaves it as it is.
-        seed: The job's `JobDescription.seed`, once the agent has joined it.
-        imported_step: The step of the job's imported checkpoint, or 0. Set like `seed`.
-        reduction_order: The job's. Set like `seed`.
+        reduction_order: The job's, once the agent has joined it.
         has_piped_stdin: Likewise.
         node_id: Unique in the job's whole history.
         failure_domain: Empty for the one that `notice_source` reports.
@@ -85,8 +83,6 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     restart_step: int | None = None
     is_state_only: bool = False
     output_umask: int | None = None
-    seed: str = ""
-    imported_step: int = 0
     has_piped_stdin: bool = False
     released_checkpoint_ids: tuple[str, ...] = ()
     reduction_order: ReductionOrder = "mpich"

@@ -163,13 +163,6 @@ class CheckpointStore:
                     return result[: end - start]
         raise CorruptDataError(f"{piece_key} in the store lacks the bytes {start} to {end}")
 
-    def has_bundle(self, key: BundleKey) -> bool:
-        """Return whether the bundle is completely uploaded."""
-        if self._store.get_size(index_key := self._get_index_key(key)) is None:
-            return False
-        self._store.sync_keys([index_key])
-        return True
-
     def list_bundles(self, checkpoint_id: str) -> list[BundleKey]:
         """Return the completely uploaded bundles of a checkpoint."""
         keys = self._store.list_keys(f"{self._prefix}/{checkpoint_id}/index")

@@ -41,16 +41,6 @@ def validate_key(key: str) -> None:
             raise InvalidKeyError(f"invalid store key {key!r}: a component exceeds 255 bytes")
 
 
-def get_digest_prefix(job_id: str) -> str:
-    """Return the directory of the groups' step digests."""
-    return f"digests/{job_id}"
-
-
-def get_search_prefix(job_id: str) -> str:
-    """Return the directory of the patterns for which the groups searched their output."""
-    return f"claims/searches/{job_id}"
-
-
 def normalize_prefix(prefix: str) -> str:
     """Return the directory `prefix` without a trailing `/`. The root is the empty string."""
     if prefix:

@@ -1,7 +1,5 @@
 """Finds or creates the secret that authenticates a job's connections and its file server."""
 
-import ctypes
-import hmac
 import os
 import secrets
 import stat
@@ -27,16 +25,6 @@ def get_environment_token() -> str | None:
     return os.environ.get(TOKEN_VARIABLE, "").strip() or None
 
 
-def erase_environment_token() -> None:
-    """Remove TIDEOVER_TOKEN, also from the memory that /proc/PID/environ shows."""
-    get_variable = ctypes.CFUNCTYPE(ctypes.c_void_p, ctypes.c_char_p)(("getenv", ctypes.CDLL(None)))
-    if address := get_variable(TOKEN_VARIABLE.encode()):
-        prefix_bytes = len(TOKEN_VARIABLE) + 1
-        byte_count = prefix_bytes + len(ctypes.string_at(address))
-        del os.environ[TOKEN_VARIABLE]
-        ctypes.memset(address - prefix_bytes, 0, byte_count)
-
-
 def load_token(token_file: Path | None = None) -> str | None:
     """Return TIDEOVER_TOKEN, else the token in `token_file`, else that in the default file.
 
@@ -59,11 +47,6 @@ def load_or_create_token(token_file: Path | None = None) -> str:
     if token is None:
         raise ConfigurationError(f"the token file {path} is a link to a missing file")
     return token
-
-
-def derive_image_key(token: str) -> bytes:
-    """Return the key for the environment in a process image. It does not reveal `token`."""
-    return hmac.digest(os.fsencode(token), b"tideover process image", "sha256")
 
 
 def _create_token_file(path: Path) -> None:

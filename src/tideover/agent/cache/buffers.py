@@ -19,7 +19,7 @@ from tideover.support.units import format_size
 
 # A buffer that this many captures have not used is freed.
 MAX_IDLE_CAPTURES = 4
-# Room for a piece's header and output manifest to grow.
+# Room for a piece's header to grow.
 SLACK_BYTES = 64 << 10
 SLACK_SHARE = 128
 # An allocation measures the budget again if it is older than this.
@@ -41,7 +41,6 @@ class Buffer:
 
     Attributes:
         user: Who used it last. A rank prefers its own buffers, which it has mapped already.
-        holder_count: The calls of `BufferPool.release` after which it is free.
     """
 
     def __init__(
@@ -53,7 +52,6 @@ class Buffer:
         self.is_in_memory = is_in_memory
         self.user: Hashable = None
         self.idle_count = 0
-        self.holder_count = 1
         self.has_huge_pages = has_huge_pages
         self.view = map_file(descriptor, capacity, is_populated=is_in_memory)
 
@@ -142,7 +140,7 @@ class BufferPool:
             )
             self._free.remove(buffer)
         buffer.check_size()
-        buffer.user, buffer.idle_count, buffer.holder_count = user, 0, 1
+        buffer.user, buffer.idle_count = user, 0
         return buffer
 
     def acquire(self, byte_count: int, user: Hashable = None) -> Buffer:
@@ -170,17 +168,10 @@ class BufferPool:
         except CacheError:
             return self.acquire(byte_count)
 
-    def retain(self, buffer: Buffer) -> None:
-        """Add a holder to an acquired buffer."""
-        with self._lock:
-            buffer.holder_count += 1
-
     def release(self, buffer: Buffer) -> None:
-        """Make a buffer available again, unless it has another holder."""
+        """Make a buffer available again."""
         with self._lock:
-            buffer.holder_count -= 1
-            if not buffer.holder_count:
-                self._free.append(buffer)
+            self._free.append(buffer)
 
     def list_missing(self, byte_counts: Iterable[int]) -> list[int]:
         """Return the sizes for which no free buffer is left if each size takes one."""

@@ -1,4 +1,4 @@
-"""How much memory and disk the piece cache may use, and whether a state fits."""
+"""How much memory and disk the piece cache may use."""
 
 import shutil
 from collections.abc import Sequence
@@ -37,21 +37,6 @@ def get_initial_budget(settings: NodeSettings) -> int:
     if settings.cache_memory_bytes is not None:
         return settings.cache_memory_bytes
     return compute_budget(get_free_memory(settings), 0, 0, settings.parameters.replica_count)
-
-
-def count_initial_bundles(context: NodeContext, piece_byte_counts: Sequence[int]) -> int:
-    """Return how many bundles' buffers to allocate in set-up, where that slows no step."""
-    parameters = context.settings.parameters
-    used_count = count_cached_copies(min(parameters.replica_count, parameters.group_count))
-    fitting_count = context.cache.pool.memory_budget_bytes // sum(
-        map(get_capacity, piece_byte_counts)
-    )
-    # A partner's pieces may fit none of these buffers, and must not spill to disk because of that.
-    return max(
-        1,
-        min(OWN_BUNDLE_COUNT, fitting_count),
-        min(used_count, fitting_count - OWN_BUNDLE_COUNT),
-    )
 
 
 def belongs_on_disk(context: NodeContext, group: int, byte_counts: Sequence[int]) -> bool:
@@ -119,29 +104,3 @@ def compute_budget(
     copy_count = count_cached_copies(replica_count) + count_pinned_copies(replica_count)
     required_bytes = copy_count * bundle_bytes - disk_bytes
     return compute_default_budget(0, usable_bytes, bundle_bytes, required_bytes)
-
-
-def check_cache_capacity(context: NodeContext, piece_byte_counts: Sequence[int]) -> str | None:
-    """Fit the default budget to the memory that the ranks leave. Return why it is too small.
-
-    Blocks.
-    """
-    settings, pool = context.settings, context.cache.pool
-    state_bytes = sum(piece_byte_counts)
-    replica_count = settings.parameters.replica_count
-    copy_count = count_cached_copies(replica_count) + count_pinned_copies(replica_count)
-    disk_bytes = measure_disk_budget(context)
-    if settings.cache_memory_bytes is None:
-        pool.own_bundle_bytes = max(
-            pool.own_bundle_bytes, sum(map(get_capacity, piece_byte_counts))
-        )
-        pool.update_budget()
-    if copy_count * state_bytes <= pool.memory_budget_bytes + disk_bytes:
-        return None
-    return (
-        f"the state does not fit on {settings.node_id}: its ranks hold {format_size(state_bytes)}, "
-        f"and {copy_count} copies during a checkpoint and a flush need "
-        f"{format_size(copy_count * state_bytes)}, but the cache has "
-        f"{format_size(pool.memory_budget_bytes)} of memory and {format_size(disk_bytes)} of disk "
-        f"in {pool.spill_directory}; use more nodes, --cache-memory or --cache-directory"
-    )
