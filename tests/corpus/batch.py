@@ -5,6 +5,7 @@ Each entry has its own directory, processes and communicator, and one rank on ea
 
 import re
 import shutil
+import subprocess
 from collections import Counter
 from textwrap import dedent
 
@@ -29,7 +30,7 @@ DISPATCH_SCRIPT = """\
 def list_batches(entries):
     """Split `entries` into lists that can share a job. One that stops the job runs alone."""
     batches = [[entry] for entry in entries if entry.stop]
-    for kind in ("compiled", "inner", "boundary"):
+    for kind in sorted({entry.get_kind() for entry in entries}):
         group = [entry for entry in entries if not entry.stop and entry.get_kind() == kind]
         count = -(-len(group) // MAX_BATCH_SIZE)
         batches += [group[index::count] for index in range(count)]
@@ -52,12 +53,15 @@ class Batch:
     def run_reference(self):
         """Return the files and each rank's lines under `mpiexec`, in the job's own paths."""
         job, rank_count = self._job, 2 * len(self._entries)
-        pristine_directory = job.copy_launch_directory()
+        pristine_directory = job.root / "pristine"
+        subprocess.run(["cp", "--archive", job.directory, pristine_directory], check=True)
         is_python = self._entries[0].language == "python"
         executable = MPIEXEC if is_python else CONDA_PROGRAMS / "mpiexec"
         command = ("sh", "dispatch.sh")
         job.run_mpiexec(rank_count, *command, directory=job.directory, executable=executable)
         files = read_files(job.directory)
+        # A link among the inputs is no output, even if its target is.
+        files = {key: files[key] for key in files if not (pristine_directory / key).is_symlink()}
         lines = []
         for rank in range(rank_count):
             path = job.directory.parent / f".stdout-{rank}"

@@ -131,8 +131,9 @@ class Entry(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         """Return a value that the entries of one job must share."""
         if self.language != "python":
             return "compiled"
-        has_own_faults = "hold(" in self.setup + self.step + self.end
-        return "inner" if has_own_faults or LATE_STEP in self.list_gate_steps() else "boundary"
+        if LATE_STEP in self.list_gate_steps():
+            return f"inner, {self.list_gate_steps().count(LATE_STEP)} faults after job.run"
+        return "inner" if "hold(" in self.setup + self.step + self.end else "boundary"
 
     def list_gate_steps(self):
         steps = self.gate_steps
@@ -160,7 +161,7 @@ class Entry(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         return str(self._compile(directory, index))
 
     def _format_python(self, index):
-        loop = INNER_LOOP if self.get_kind() == "inner" else BOUNDARY_LOOP
+        loop = BOUNDARY_LOOP if self.get_kind() == "boundary" else INNER_LOOP
         return PYTHON_TEMPLATE.format(
             index=index,
             gate_steps=self.list_gate_steps(),

@@ -33,7 +33,7 @@ FAULTY_STEPS = {
     "exit": ("if (step, rank) == (4, 1): sys.exit(3)", ["rank 1", "step 4", "sys.exit(3)"]),
     "mismatched collectives": (
         "if step == 4: comm.allgather(1) if rank else comm.barrier()",
-        ["step 4", "allgather", "arrier"],
+        ["step 4", "Allgather", "Barrier"],
     ),
     "deadlock": ("if step == 4: comm.recv(source=1 - rank)", ["deadlock", "rank 0", "rank 1"]),
 }
@@ -46,7 +46,7 @@ FAULTY_PROGRAMS = {
     "until differs between ranks": (
         "job.run(lambda state, step: state.update(total=step), state, "
         "until=lambda state: state['total'] > 3 + rank)",
-        ["same step"],
+        ["until"],
     ),
     "until differs, with communication": (
         "job.run(lambda state, step: state.update(total=comm.allreduce(step)), state, "
