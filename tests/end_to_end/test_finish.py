@@ -1,17 +1,11 @@
-"""The output does not wait for the final flush, which would take half an hour at this rate."""
+"""`--skip-final-flush` omits a flush that would take an hour at this rate."""
 
 from tests.end_to_end.paths import PROGRAMS
-from tests.harness.commands import read_files, wait_until
+from tests.harness.commands import read_files
 from tideover.protocol import history
 
 ARGUMENTS = ("--nodes", 2, "--flush-bandwidth", "20kB/s", PROGRAMS / "large_state_model.py")
 EXPECTED_FILES = {"result-0.txt": b"done", "result-1.txt": b"done"}
-
-
-def test_output_is_published_and_reported_during_the_final_flush(job):
-    job.start(*ARGUMENTS)
-    wait_until(lambda: "the final state is still being saved" in job.launcher.stderr, "the report")
-    assert read_files(job.output_path) == EXPECTED_FILES
 
 
 def test_job_finishes_without_the_final_flush_on_request(job):

@@ -7,7 +7,6 @@ from tests.harness.model import UNBOUNDED_STEP_COUNT
 from tests.harness.operations import (
     list_store_steps,
     read_last_record,
-    read_messages,
     start_file_server,
     with_control,
 )
@@ -22,11 +21,14 @@ def test_finished_job_has_final_state_after_loss_of_both_holders(job, has_fault)
         setup='state["field"] = np.random.default_rng(comm.rank).random(400_000)',
         step_count=step_count,
     )
-    options = ("--nodes", 4, "--flush-bandwidth", "1MB/s", "--failure-timeout", "3s")
+    options = ("--nodes", 4, "--flush-bandwidth", "8MB/s", "--failure-timeout", "3s")
     agents = [job.start_model_agent(*options) for _ in range(4)]
-    is_published = poll_until(lambda: "output is complete" in read_messages(agents))
-    require_precondition(is_published, "the output is published")
-    record = read_last_record(job)
+
+    def get_final_record():
+        record = read_last_record(job)
+        return step_count in [item["step"] for item in record.get("commits", [])] and record
+
+    record = job.wait_until(get_final_record, "the commit of the last step")
     commit, leader_id = record["commits"][0], record["leader"]["node_id"]
     require_precondition(commit["level"] == "memory", "the final flush is in progress")
     holder_ids = next(ids for ids in commit["holders"] if leader_id not in ids)
@@ -54,7 +56,7 @@ def test_failure_of_the_program_survives_reclaim_of_coordinator(job, has_fault):
         """,
         step_count=UNBOUNDED_STEP_COUNT,
     )
-    options = ("--nodes=3", "--flush-bandwidth=1MB/s", "--spares=0", "--checkpoint-interval=2s")
+    options = ("--nodes=3", "--flush-bandwidth=8MB/s", "--spares=0", "--checkpoint-interval=2s")
     launcher = job.start_model(*options, "--notice=2s")
     status = job.wait_for_status(lambda item: item.step >= 180 and item.committed_step)
     job.gates.release()

@@ -1,6 +1,6 @@
 """Nodes whose memory or disk is small, full or failing.
 
-The models are in C, so that an image has the size of the array that a test declares.
+The models are in C, so that an image can be as small as a test declares.
 """
 
 import re
@@ -24,9 +24,12 @@ from tests.harness.operations import (
     with_control,
 )
 
+EMPTY_IMAGE_BYTES = 2_600_000
 
-def build_field_model(job, length, step="", end="", step_count=UNBOUNDED_STEP_COUNT):
-    """Each step changes all of `length` random doubles."""
+
+def build_field_model(job, image_megabytes, step="", end="", step_count=UNBOUNDED_STEP_COUNT):
+    """Each step changes all of an array of random doubles."""
+    length = (image_megabytes * 10**6 - EMPTY_IMAGE_BYTES) // 8
     setup = f"""
     double *field = malloc({length} * sizeof *field);
     srand48(rank);
@@ -40,7 +43,7 @@ def build_field_model(job, length, step="", end="", step_count=UNBOUNDED_STEP_CO
 def test_full_cache_disk_does_not_evict_healthy_nodes(job, is_disk_full):
     """A replacement's cache disk has no free inode, so open(2) fails with ENOSPC."""
     require_mount_namespaces()
-    build_field_model(job, 1_000_000)
+    build_field_model(job, 8)
     options = (
         *("--cache-memory", "30MB", "--failure-timeout", "2s"),
         *("--checkpoint-interval", "500ms", "--store-interval", "1h"),
@@ -71,7 +74,7 @@ def test_full_cache_disk_does_not_evict_healthy_nodes(job, is_disk_full):
 def test_rank_crash_on_node_with_spilled_replicas_does_not_fail_job(job, disk_size):
     """The cache needs 6 x 20 MB, and has 45 MB of memory and at least 104 MB of disk."""
     require_mount_namespaces()
-    build_field_model(job, 2_500_000, end="pass_gate(); u += field[7];", step_count=200)
+    build_field_model(job, 20, end="pass_gate(); u += field[7];", step_count=200)
     expected = job.run_reference()
     agents = []
     for index in range(2):
@@ -97,7 +100,7 @@ def test_newest_commit_survives_full_caches(job, disk_size):
     static char *volatile statistics;
     if (step == 151) statistics = memset(malloc(80000000), 1, 80000000);
     """
-    build_field_model(job, 500_000, step, step_count=200)
+    build_field_model(job, 4, step, step_count=200)
     agents = []
     for index in range(2):
         directory = job.root / f"node{index}"
@@ -118,7 +121,7 @@ def test_newest_commit_survives_full_caches(job, disk_size):
 def start_agents_without_disk(job, agent_count, cache_memory, *options):
     """Start agents with 10 MB of state each, and a flush that outlasts several commits."""
     require_mount_namespaces()
-    build_field_model(job, 1_250_000)
+    build_field_model(job, 10)
     agents = []
     for index in range(agent_count):
         directory = job.root / f"node{index}"
