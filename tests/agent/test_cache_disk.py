@@ -135,7 +135,7 @@ def test_replica_with_a_deferred_write_error_is_not_reported_as_held(tmp_path, m
     async def run():
         bundle = await nodes.capture("a", PIECE)
         order = StartFetch(bundle.key, Mock(), None)
-        Transfers(nodes.target).start_fetch(order, is_bootstrap=False)
+        Transfers(nodes.target).start_fetch(order)
         await nodes.target.tasks.start.call_args.args[0]
         await asyncio.gather(*nodes.senders)
 

@@ -50,7 +50,7 @@ class NodePair:
     async def fetch(self, source_bundle):
         """Return the copy, and the number of bytes that crossed the link."""
         self.source.outbound.reset_mock()
-        fetch = PeerFetch(self.target, source_bundle.key, Mock(), has_base=True)
+        fetch = PeerFetch(self.target, source_bundle.key, Mock())
         try:
             entries = await fetch.run(lambda entries: None)
         finally:
@@ -65,18 +65,6 @@ class NodePair:
 @pytest.fixture
 def nodes(tmp_path):
     return NodePair(str(tmp_path))
-
-
-@pytest.mark.parametrize(("share_bytes", "expected_count"), [(32 << 20, 1), (6 << 20, 3)])
-def test_wave_is_released_after_its_last_stream(nodes, monkeypatch, share_bytes, expected_count):
-    monkeypatch.setattr("tideover.agent.cache.peer_transfer.MIN_WAVE_SHARE_BYTES", share_bytes)
-
-    async def run():
-        copy, _ = await nodes.fetch(await nodes.capture("wave", PIECE, is_wave=True))
-        assert (bytes(copy.get_view(0)), len(nodes.senders)) == (PIECE, expected_count)
-        assert not nodes.source.cache.bundles
-
-    asyncio.run(run())
 
 
 def test_only_the_changed_parts_cross_the_link(nodes):

@@ -84,7 +84,7 @@ def test_transfer_time_excludes_the_share_of_concurrent_fetches(monkeypatch):
     monkeypatch.setattr(transfers.PeerFetch, "run", fetch_beside_two_others)
     node_transfers = transfers.Transfers(context)
 
-    node_transfers.start_fetch(StartFetch(key, Source("peer", "address"), None), is_bootstrap=False)
+    node_transfers.start_fetch(StartFetch(key, Source("peer", "address"), None))
     asyncio.run(context.tasks.start.call_args.args[0])
 
     assert node_transfers.transfer_seconds == 2.0

@@ -11,7 +11,7 @@ from tideover.store.location import open_store
 
 
 @pytest.mark.parametrize("is_permanent", [True, False])
-def test_status_names_the_option_that_a_permanent_failure_needs(tmp_path, is_permanent):
+def test_status_offers_no_resume_after_a_permanent_failure(tmp_path, is_permanent):
     store = open_store(str(tmp_path), "job", create=True)
     job = JobDescription(
         format_version=FORMAT_VERSION,
@@ -26,4 +26,4 @@ def test_status_names_the_option_that_a_permanent_failure_needs(tmp_path, is_per
     tail = replace(tail, failure=JobFailure("cause", is_permanent))
     log.append(tail.with_outcome(Outcome("failed", "cause")))
     text = format_status("job", read_stored_status(store))
-    assert ("--fresh" in text) == is_permanent
+    assert ("cannot be resumed" in text) == is_permanent

@@ -55,8 +55,6 @@ def test_signals_to_every_process_of_a_node_change_no_output(sandbox_job):
 
 def test_refused_call_stops_the_job_although_the_program_ignores_it(kernel_support, job):
     (job.directory / "model.py").write_text("import ctypes\nctypes.CDLL(None).inotify_init()\n")
-    launcher = job.start(
-        "--sandbox", "--nodes", 1, "--spares", 0, "--failure-timeout", "100s", "model.py"
-    )
+    launcher = job.start("--nodes", 1, "--spares", 0, "--failure-timeout", "100s", "model.py")
     assert launcher.wait() == 1
     assert "rank 0 called inotify_init for an inotify instance" in launcher.stderr

@@ -14,7 +14,7 @@ PROLOGUE = "import os, pathlib, socket, time\nfrom mpi4py import MPI\ncomm = MPI
 def run_program(job, source, *options):
     (job.directory / "model.py").write_text(PROLOGUE + source)
     layout = ["--nodes", 2, "--spares", 0, "--failure-timeout", "30s"]
-    launcher = job.start("--sandbox", *layout, *options, "model.py")
+    launcher = job.start(*layout, *options, "model.py")
     return launcher.wait(), launcher.stdout, launcher.stderr
 
 

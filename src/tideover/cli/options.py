@@ -377,7 +377,6 @@ class JobOptions:
         Literal["auto", "copy", "live"], typer.Option(hidden=True, case_sensitive=False)
     ] = "auto"
     shared_directory: Annotated[Path | None, typer.Option(hidden=True)] = None
-    uses_sandbox: Annotated[bool, typer.Option("--sandbox", hidden=True)] = False
     job_directories: Annotated[
         list[Path] | None,
         typer.Option(
