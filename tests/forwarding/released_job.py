@@ -57,7 +57,7 @@ class ReleasedJob(SandboxJob):
         launcher.process.send_signal(signal.SIGINT)
         assert launcher.wait() == 130, launcher.stderr
         self.stdout += launcher.stdout
-        self.gates.arrivals.clear()
+        self.gates.request_count = 0
 
     def resume(self, omitted_words=(), **variables):
         """Start the same command with the present version."""

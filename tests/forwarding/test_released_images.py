@@ -87,12 +87,19 @@ def test_shared_directory(job):
     released.finish_and_compare()
 
 
-def test_credential_stays_out_of_the_store(job):
+def test_variables_need_the_token_and_an_unread_credential_stays_out_of_the_store(job):
     job.environment |= {"SERVICE_PASSWORD": "a-unique-secret-value", "SETTING": "a-public-value"}
-    end = 'file = fopen("setting", "w"), fputs(getenv("SETTING"), file), fclose(file);'
-    executable = build_model(job, "c", 3, step="if (step == 2) pass_gate();", end=end)
+    job.environment["GRID_KEY"] = "a-parameter-that-looks-like-a-credential"
+    sections = {
+        "setup": 'char *key = getenv("GRID_KEY");',
+        "step": "if (step == 2) pass_gate();",
+        "end": 'file = fopen("values", "w"), fprintf(file, "%s %s", key, getenv("SETTING"));',
+    }
     released = ReleasedJob(job, "c9594b4c")
-    released.stop_release(1, 1, "--exec", executable)
+    released.stop_release(1, 1, "--exec", build_model(job, "c", 3, **sections))
+    launcher = released.resume(SETTING=None, TIDEOVER_TOKEN="another-token-of-a-user")
+    assert launcher.wait() == 1, launcher.stderr
+    assert "the variables SETTING need their original values" in launcher.stderr
     released.resume(SETTING=None)
     released.advance_to_gate(0)
     released.commit()

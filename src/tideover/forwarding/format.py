@@ -18,6 +18,7 @@ IDENTITIES_ADDRESS = CONTROL_ADDRESS + 0x10000
 VARIABLES_ADDRESS, VARIABLE_BYTES = CONTROL_ADDRESS + 0x200000, 0x20000
 DOORBELL_DESCRIPTOR, REPLY_DESCRIPTOR, CONTROL_DESCRIPTOR, DIRECTORY_DESCRIPTOR = range(1000, 1004)
 
+MAP_GROWSDOWN = 0x100  # The flag of the stack's mapping.
 ANY_SIZE = -1  # That of an open file that `--ignore-file` names.
 _MAGIC = b"TDIMAGE\x01"
 _SUFFIX = struct.Struct("<8sQ")
@@ -194,3 +195,12 @@ def read_index(section: memoryview) -> ImageIndex:
         raise ImageRefusedError(f"a process image has the format {magic!r}, expected {_MAGIC!r}")
     index = section[-_SUFFIX.size - index_bytes : -_SUFFIX.size]
     return msgspec.msgpack.decode(index, type=ImageIndex)
+
+
+def map_page_runs(image: ProcessImage, section: memoryview) -> dict[int, memoryview]:
+    """Return each run of consecutive pages in `section` by its address."""
+    runs, offset = {}, 0
+    for start, size in struct.iter_unpack("<QQ", image.page_ranges):
+        runs[start] = section[offset : offset + size]
+        offset += size
+    return runs

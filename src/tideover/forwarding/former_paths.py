@@ -4,14 +4,12 @@ A model can learn that path from a child process, as with `pwd -P`. Each restore
 another directory, and overwrote such a path in the model's memory at its first use.
 """
 
-import itertools
 import os
 import re
-import struct
 from collections.abc import Iterable
 
 from tideover.forwarding.files import list_temporary_directories
-from tideover.forwarding.format import DIRECTORY_DESCRIPTOR, read_index
+from tideover.forwarding.format import DIRECTORY_DESCRIPTOR, map_page_runs, read_index
 from tideover.support.libc import PAGE_SIZE
 
 _STABLE_PATH = b"/proc/self/fd/%d" % DIRECTORY_DESCRIPTOR
@@ -40,11 +38,7 @@ def redirect_former_paths(section: memoryview, job_id: str, parents: Iterable[st
                     size = name.end() - parent.start()
                     memory[parent.start() : name.end()] = _STABLE_PATH.ljust(size, b"/")
 
-    ranges = list(struct.iter_unpack("<QQ", image.page_ranges))
-    offsets = itertools.accumulate((size for _, size in ranges), initial=0)
-    runs = {
-        start: section[at : at + size] for (start, size), at in zip(ranges, offsets, strict=False)
-    }
+    runs = map_page_runs(image, section)
     for start, run in runs.items():
         if following := runs.get(start + len(run)):  # A path may continue in another run.
             joined = memoryview(bytearray(run[-PAGE_SIZE:]) + following[:PAGE_SIZE])

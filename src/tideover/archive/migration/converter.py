@@ -37,7 +37,8 @@ class ConversionSettings:
         environment: That of the ranks, with its credentials.
         find_mpi_library: Returns the `libmpi.so.12` that the executable links, if any.
         is_import: For `--restart-from`, whose program and inputs may be new.
-        is_state_only: The user accepts the loss of the variables outside `state`.
+        is_state_only: The user accepts the loss of the variables outside `state`, or of those of
+            an image's environment that it cannot decrypt.
     """
 
     files: FileServerSettings
