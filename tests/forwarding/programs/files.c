@@ -70,6 +70,7 @@ int main(int argument_count, char **arguments) {
     sprintf(path, "%s/file", scratch_directory);
     REQUIRE(!unlink(path) && !rmdir(scratch_directory));
     if (!rank) {
+        REQUIRE(getcwd(path, sizeof path) && !symlink(strcat(path, "/result.0"), "newest"));
         copy_line(stdin), write_line("changed_after", "r+", "CHANGED");
         REQUIRE(access("removed_before", F_OK) && !unlink("removed_after") && !rename("renamed", "new_name"));
     }

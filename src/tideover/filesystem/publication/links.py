@@ -6,10 +6,13 @@ from collections.abc import Callable, Iterable
 
 from tideover.filesystem.inputs.records import SPAN_BYTES, InputEntry
 from tideover.filesystem.manifest import PublishedFile
+from tideover.filesystem.settings import OUTPUT_DIRECTORY
 
 MAX_LINK_COUNT = 40  # As in Linux.
 # Run scripts link whole data sets, so only small inputs are copied, up to this total.
 MAX_LINKED_INPUT_BYTES = 256 << 20
+# What `getcwd` gives for the output directory in a model that continues a released process image.
+_IMAGE_ROOT = b"/proc/self/fd/1003/"
 
 
 def resolve_links(
@@ -24,7 +27,8 @@ def resolve_links(
             next_path = os.path.normpath(os.path.join(resolved, names.pop()))
             link = by_path.get(next_path) or find_input(next_path)
             if link and stat.S_ISLNK(link.mode):
-                names += link.link_target.split(b"/")[::-1]
+                target = link.link_target.replace(_IMAGE_ROOT, f"{OUTPUT_DIRECTORY}/".encode())
+                names += target.split(b"/")[::-1]
                 resolved = b"/" if link.link_target.startswith(b"/") else resolved
                 link_count += 1
             else:
