@@ -1,11 +1,15 @@
 """`job.run` names the steps, and a checkpoint has no effect on the program."""
 
+import contextlib
 import textwrap
 
+import psutil
 import pytest
 
+from tests.harness import gated_jobs as gated
 from tests.harness import model
 from tests.harness.commands import PYTHON
+from tideover import load_checkpoint
 
 LAYOUT = ["--nodes", 2, "--checkpoint-interval", "0.2s", "--failure-timeout", "30s"]
 ACTIVE_STATE = """
@@ -45,6 +49,46 @@ def test_checkpoints_run_state_dict_without_effect(job, kernel_support):
     job.kill_nodes([node for node in status.nodes if 0 in node.ranks])
     job.assert_output(launcher, expected)
     assert "saved" not in launcher.stdout
+
+
+SLOW_STATE = """
+import threading
+def spin():
+    while True:
+        sum(range(1000))
+threading.Thread(target=spin, daemon=True).start()
+
+class Slow:
+    is_slow = True
+    def state_dict(self):
+        time.sleep(3 * self.is_slow)
+        return {"rank": comm.rank}
+    def load_state_dict(self, values):
+        pass
+
+state["slow"], log = Slow(), open(output_directory / f"log_{comm.rank}", "w")
+"""
+
+
+def count_model_processes(job, node):
+    count = 0
+    for process in job.list_node_processes(node):
+        with contextlib.suppress(psutil.Error):
+            count += any(word.endswith("model.py") for word in process.cmdline()[1:2])
+    return count
+
+
+def test_reclaim_while_the_state_is_encoded(job, kernel_support):
+    step = "print(step, file=log); Slow.is_slow = not gate.is_released()"
+    job.write_program(SLOW_STATE, step + model.WAIT_FOR_GATE, "log.close()", 100)
+    expected = job.run_reference()
+    launcher = job.start_model(*LAYOUT, "--notice", "5s")
+    status = job.wait_for_step(1)
+    node = gated.find_node(status, 0)
+    job.wait_until(lambda: count_model_processes(job, node) > 1, "the copy of the rank")
+    gated.reclaim(job, node)
+    job.assert_output(launcher, expected)
+    assert load_checkpoint(job.store_path, "job").states[1]["slow"] == {"rank": 1}
 
 
 def test_collectives_are_no_steps(job, kernel_support):

@@ -1,5 +1,6 @@
 """Veros through reclaims and losses, against an uninterrupted run and against Veros alone."""
 
+import json
 import os
 import subprocess
 import sys
@@ -45,6 +46,7 @@ def run_references(job, *program):
     step_count = gated.read_step_count(job)
     (job.root / "reference").mkdir()
     reference = JobDriver(job.root / "reference")
+    reference.gates.release()
     reference.environment["GATE_STEP_COUNT"] = str(step_count)
     try:
         # Another layout, which must not affect the result.
@@ -68,7 +70,10 @@ def assert_equivalent_netcdf(actual_path, expected_path):
         xarray.open_dataset(actual_path, engine="netcdf4", decode_timedelta=False) as actual,
         xarray.open_dataset(expected_path, engine="netcdf4", decode_timedelta=False) as expected,
     ):
-        assert actual.attrs == {**expected.attrs, "date_created": "1970-01-01T00:00:00"}
+        settings = json.loads(expected.attrs["setup_settings"])
+        del settings["runlen"]
+        changes = {"date_created": "1970-01-01T00:00:00", "setup_settings": json.dumps(settings)}
+        assert actual.attrs == expected.attrs | changes
         assert actual.sizes == expected.sizes
         assert actual.encoding["unlimited_dims"] == {"Time"}
         assert actual["Time"].size and actual["Time"].identical(expected["Time"])

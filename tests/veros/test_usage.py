@@ -87,7 +87,7 @@ def test_the_example_runs_under_mpiexec_and_keeps_an_earlier_runs_files(job):
 def test_what_cannot_be_protected_is_refused(job):
     result = run_python(job, Path(__file__).with_name("programs") / "invalid_setups.py")
     errors = {}
-    for line in result.stdout.splitlines():
+    for line in re.findall(r"^{.*", result.stdout, re.MULTILINE):
         errors.update(json.loads(line))
 
     assert errors.keys() == EXPECTED_ERRORS.keys(), result.stderr

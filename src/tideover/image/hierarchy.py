@@ -57,9 +57,10 @@ def save_hierarchy(
         fields = procfs.read_stat_fields(pid)
         parent_pid, name = int(fields[_PARENT]), os.fsdecode(fields[_NAME])
         labels[pid] = label = f"rank {context.first_rank + section} (process {pid}, {name})"
-        if int(fields[_EXIT_SIGNAL]) != signal.SIGCHLD:
+        if int(fields[_EXIT_SIGNAL]) not in (0, signal.SIGCHLD):
             refuse_object(label, "an exit signal other than SIGCHLD")
         process = Process(pid, parent_pid, parent_tid, int(fields[_GROUP]), int(fields[_SESSION]))
+        process.has_exit_signal = bool(int(fields[_EXIT_SIGNAL]))
         processes.append(process)
         if pid not in stopped:
             if fields[_STATE] != b"Z":
@@ -199,7 +200,8 @@ class _HierarchyBuilder(_Relations):
         if parent is None:
             process = self._context.tracer.create_stopped_process(executable, prepare_process)
         else:
-            process = parent.clone_process(signal.SIGCHLD)
+            has_exit_signal = pid not in self.processes or self.processes[pid].has_exit_signal
+            process = parent.clone_process(signal.SIGCHLD * has_exit_signal)
         _check_identifier(process.pid, pid)
         if stack_limits and resource.prlimit(pid, resource.RLIMIT_STACK)[0] != stack_limits[0]:
             resource.prlimit(pid, resource.RLIMIT_STACK, stack_limits)

@@ -300,6 +300,7 @@ class Process(Record):
     session_id: int
     wait_status: int = 0
     state: ProcessState | None = None
+    has_exit_signal: bool = True  # SIGCHLD.
 
 
 class SystemVObject(Record):

@@ -166,7 +166,11 @@ def init() -> Job:
     """Return this process's job. Outside `tideover run` and `tideover agent` it is unprotected."""
     output_directory = Path(os.environ.get("TIDEOVER_OUTPUT_DIRECTORY", "output")).absolute()
     output_directory.mkdir(parents=True, exist_ok=True)
-    job = Job(_import_mpi().COMM_WORLD, output_directory)
+    mpi = import_mpi()
+    if not mpi.Is_initialized():  # The program has cleared `mpi4py.rc.initialize`.
+        mpi.Init_thread()
+        atexit.register(lambda: mpi.Is_finalized() or mpi.Finalize())
+    job = Job(mpi.COMM_WORLD, output_directory)
     if job._is_protected:
         install_failure_handlers()
         StepCounter().set_step(Stage.SETUP, job.first_step)
@@ -181,13 +185,10 @@ def _is_first_process() -> bool:
     return process is None or process.current_process().name == "MainProcess"
 
 
-def _import_mpi() -> Any:
+def import_mpi() -> Any:
+    """Return `mpi4py.MPI`, also on a machine that has no MPI library."""
     try:
-        mpi = importlib.import_module("mpi4py.MPI")
-    except RuntimeError:  # The machine has no MPI library.
+        return importlib.import_module("mpi4py.MPI")
+    except RuntimeError:
         importlib.import_module("tideover.job.serial").load_serial_library()
-        mpi = importlib.import_module("mpi4py.MPI")
-    if not mpi.Is_initialized():  # The program has cleared `mpi4py.rc.initialize`.
-        mpi.Init_thread()
-        atexit.register(lambda: mpi.Is_finalized() or mpi.Finalize())
-    return mpi
+        return importlib.import_module("mpi4py.MPI")

@@ -140,8 +140,10 @@ def _remove_own_files(source: Path, target: Path, kept_paths: set[Path]) -> None
                 continue
             if is_directory:
                 _remove_own_files(source / entry.name, path, kept_paths)
-            # A changed program may need its new directories.
-            elif not entry.inode() & HOST_BIT and not os.path.lexists(source / entry.name):
+            elif entry.inode() & HOST_BIT or os.path.lexists(source / entry.name):
+                continue
+            # A changed program may need its new directories, and no import has a FIFO or a socket.
+            elif entry.is_symlink() or entry.is_file():
                 path.unlink()
 
 

@@ -1,13 +1,17 @@
 """Runs code in a copy of the process, so that the program cannot observe its effects."""
 
+import _imp
 import contextlib
 import ctypes
 import fcntl
+import itertools
+import operator
 import os
 import select
 import signal
 import stat
 import sys
+import threading
 from collections.abc import Callable
 from typing import Any
 
@@ -24,19 +28,20 @@ _REFUSED_EVENTS = frozenset(
     | {"os.chmod", "os.utime", "os.kill", "os.system", "subprocess.Popen", "socket.connect"}
 )
 _SUCCESS, _FAILURE = b"+", b"-"
+_cloning = threading.local()
 
 
 def run_in_copy(function: Callable[[], bytes], kept_descriptor: int = -1) -> memoryview:
     """Return the result of `function`, or raise `ProgramError` with its exception's message.
 
     The copy can read the open files at offsets of its own, and write nothing. Unlike `os.fork`,
-    this runs no handler in the program, and sends it no SIGCHLD.
+    this runs no handler in this process, and sends it no SIGCHLD.
     """
     read_descriptor, write_descriptor = os.pipe()
-    pid = ctypes.PyDLL(None).syscall(*map(ctypes.c_long, (_SYS_CLONE, 0, 0, 0, 0, 0)))
+    pid = _clone_process({write_descriptor, kept_descriptor})
     if pid == 0:
         try:
-            _serve_copy(function, write_descriptor, kept_descriptor)
+            _serve_copy(function, write_descriptor)
         finally:
             os._exit(0)
     os.close(write_descriptor)
@@ -58,14 +63,35 @@ def run_in_copy(function: Callable[[], bytes], kept_descriptor: int = -1) -> mem
     return reply[1:]
 
 
-def _serve_copy(function: Callable[[], bytes], descriptor: int, kept_descriptor: int) -> None:
-    signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-    _detach_descriptors({descriptor, kept_descriptor})
+def _clone_process(kept_descriptors: set[int]) -> int:
+    """Return 0 in the copy, and otherwise the result of clone(2)."""
+    arguments = list(map(ctypes.c_long, (_SYS_CLONE, 0, 0, 0, 0, 0)))
+    pids, results = itertools.tee(itertools.starmap(ctypes.PyDLL(None).syscall, [arguments]))
+    _cloning.kept_descriptors = kept_descriptors
+    _imp.acquire_lock()  # PyOS_AfterFork_Child expects it.
+    # No bytecode may run between the two calls: it could yield to a thread that the copy lacks.
+    list(map(ctypes.pythonapi.PyOS_AfterFork_Child, filter(operator.not_, results)))
+    if pid := int(next(pids)):
+        _imp.release_lock()
+    del _cloning.kept_descriptors
+    return pid
+
+
+def _isolate_copy() -> None:
+    """Runs after every fork, ahead of the handlers that the program has registered since."""
+    if (kept_descriptors := getattr(_cloning, "kept_descriptors", None)) is not None:
+        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        _detach_descriptors(kept_descriptors)
+        sys.dont_write_bytecode = True
+        sys.addaudithook(_refuse_effect)
+
+
+os.register_at_fork(after_in_child=_isolate_copy)
+
+
+def _serve_copy(function: Callable[[], bytes], descriptor: int) -> None:
     if reset_client := getattr(load_library(), "MPIX_Reset_after_fork", None):
         reset_client()
-    sys.dont_write_bytecode = True
-    sys.addaudithook(_refuse_effect)
-    ctypes.pythonapi.PyOS_AfterFork_Child()
     try:
         parts = _SUCCESS, function()
     except Exception as error:

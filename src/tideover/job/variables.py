@@ -8,6 +8,7 @@ import bisect
 import enum
 import functools
 import gc
+import itertools
 import marshal
 import os
 import random
@@ -255,6 +256,8 @@ def _list_items(value: Any, package: str) -> Children:
     kind = type(value)
     if issubclass(kind, dict):
         children: Children = []
+        if _is_bulk(_get_sequence(value) or []):
+            return children
         for index, (key, item) in enumerate(list(dict.items(value))):
             name = repr(key) if type(key) in (str, int) else f"#{index}"
             children += [(f"[{name}]", item), (f".keys()[{name}]", key)]
@@ -278,6 +281,8 @@ def _list_items(value: Any, package: str) -> Children:
 
 
 def _get_sequence(value: Any) -> list[Any] | None:
+    if issubclass(type(value), dict):
+        return list(itertools.chain.from_iterable(dict.items(value)))
     for base in (list, tuple, deque, set, frozenset):
         if issubclass(type(value), base):
             return list(base.__iter__(value))

@@ -1,6 +1,6 @@
 """Describes a state by the addresses of its arrays, and decodes it exactly.
 
-docs/state.md lists the supported values.
+docs/python.md lists the supported values.
 """
 
 from typing import Any

@@ -313,7 +313,7 @@ class StateEncoder:
             return self._encode_object(value, label, path_hash)
         self._refuse(
             f"its type {kind.__module__}.{kind.__qualname__} is not supported; use a type from "
-            "docs/state.md (not a subclass), or an object with state_dict() and load_state_dict()"
+            "docs/python.md (not a subclass), or an object with state_dict() and load_state_dict()"
         )
 
     def _encode_key(self, key: Any) -> Value:

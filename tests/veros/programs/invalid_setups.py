@@ -4,13 +4,13 @@ import contextlib
 import io
 import json
 import os
+import sys
 from importlib import metadata
 from pathlib import Path
 from types import SimpleNamespace
 
-import mpi4py
-
-mpi4py.rc.initialize = False  # MPI must not be initialised before a fork.
+# MPI must not be initialised before a fork.
+sys.modules["mpi4py"] = None
 
 from veros import runtime_settings  # noqa: E402
 
@@ -18,6 +18,9 @@ runtime_settings.loglevel = "error"
 
 from veros.io_tools import netcdf  # noqa: E402
 from veros.setups.acc_basic import ACCBasicSetup  # noqa: E402
+
+del sys.modules["mpi4py"]
+os.environ["MPI4PY_RC_INITIALIZE"] = "0"
 
 from tideover import init  # noqa: E402
 from tideover.errors import ProgramError  # noqa: E402
