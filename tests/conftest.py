@@ -14,7 +14,6 @@ import tideover
 from tests.harness.driver import RANK_VARIABLES, JobDriver
 from tests.harness.loopback_s3 import S3Endpoint
 from tests.harness.sandbox_job import SandboxJob
-from tests.isolation import CHILD_VARIABLE, run_isolated_test
 
 # No installation can remove these causes.
 HARDWARE_SKIP_REASONS = (
@@ -60,16 +59,6 @@ def pytest_configure(config):
     # Where PYTHONDONTWRITEBYTECODE is set, every command would compile the package again.
     if not hasattr(config, "workerinput"):
         compileall.compile_dir(Path(tideover.__file__).parent, quiet=1)
-
-
-@pytest.hookimpl(tryfirst=True)
-def pytest_pyfunc_call(pyfuncitem):
-    """A test with a `job` already runs its program in other processes."""
-    is_isolated = pyfuncitem.get_closest_marker("isolated") and "job" not in pyfuncitem.funcargs
-    if not is_isolated or CHILD_VARIABLE in os.environ:
-        return None
-    run_isolated_test(pyfuncitem)
-    return True
 
 
 def pytest_collection_finish():

@@ -40,7 +40,7 @@ def test_files_of_an_aborted_model_are_saved_without_its_inputs(job):
     assert launcher.wait() == 1, launcher.describe_result()
     assert read_failure_files(job) == {"blow_up.txt": b"NaN at i=17"}
     assert f"{job.store_location}/job/failures/1/" in launcher.stderr
-    assert "the job 'job' failed" in launcher.stderr.splitlines()[-1]
+    assert "the job 'job' failed" in launcher.stderr.partition("failures/1/")[2]
     assert job.read_output() == {}
 
 

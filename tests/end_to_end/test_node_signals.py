@@ -103,7 +103,9 @@ wait = lambda step: step == 10 and gate.pass_gate()
 def signal_node(job, rank=0):
     """Signal the children before the agent, once the program waits. Return after the takeover."""
     job.wait_until(lambda: job.gates.arrivals, "the gate")
-    status = job.wait_for_status(lambda item: item.state == "running" and len(item.nodes) == 3)
+    status = job.wait_for_status(
+        lambda item: item.state in gated.ACTIVE_STATES and len(item.nodes) == 3
+    )
     node = gated.find_node(status, rank)
     send_signal(reversed(job.list_node_processes(node)[1:]), signal.SIGTERM)
     gated.reclaim(job, node)

@@ -23,7 +23,7 @@ from tests.harness.commands import (
     send_signal,
     wait_until,
 )
-from tests.harness.model import UNBOUNDED_STEP_COUNT
+from tests.harness.model import UNBOUNDED_STEP_COUNT, WAIT_FOR_GATE
 
 
 def test_three_simultaneous_rank_crashes_do_not_fail_job(job):
@@ -296,3 +296,15 @@ def test_agent_with_different_job_parameter_is_refused(job, option, value):
         f"the agent with {option} {value} has {agent.describe_result()}"
     )
     assert job.read_status().state == "running"
+
+
+def test_job_continues_after_suspension_of_all_processes(job):
+    """All machines are suspended for longer than both timeouts."""
+    job.write_program(step=WAIT_FOR_GATE)
+    expected = job.run_reference()
+    launcher = job.start_model("--step-timeout", "8s")
+    job.wait_for_step(31)
+    send_signal(processes := launcher.list_processes(), signal.SIGSTOP)
+    time.sleep(20)
+    send_signal(processes, signal.SIGCONT)
+    job.assert_output(launcher, expected)

@@ -27,8 +27,8 @@ def truncate_file(path):
 
 
 def negate_size_in_index(path):
-    (entry,) = json.loads(path.read_text())
-    path.write_text(json.dumps([{**entry, "byte_count": -entry["byte_count"]}]))
+    entry, *others = json.loads(path.read_text())
+    path.write_text(json.dumps([{**entry, "byte_count": -entry["byte_count"]}, *others]))
 
 
 def list_buffers(pid, name="memfd:tideover-piece"):

@@ -14,6 +14,8 @@ FREQUENT_CHECKPOINTS = ["--checkpoint-interval", "0.3s"]
 RARE_CHECKPOINTS = ["--checkpoint-interval", "5m", "--store-interval", "1h"]
 # A test's losses reset their connections. A node that is merely starved must not count as lost.
 LONG_FAILURE_TIMEOUT = ["--failure-timeout", "30s"]
+# The code after `job.run` runs in the second state.
+ACTIVE_STATES = ("running", "finishing")
 
 
 def start_gated(job, node_count, ranks_per_node, *arguments):
@@ -31,7 +33,7 @@ def wait_for_progress(job, *departed_nodes, is_committed=True, spare_count=1):
 
     def is_settled(status):
         return (
-            status.state == "running"
+            status.state in ACTIVE_STATES
             and not departed_ids & {node.id for node in status.nodes}
             and sum(not node.ranks for node in status.nodes) >= spare_count
         )
@@ -51,7 +53,7 @@ def wait_for_commit(job, step):
     """Wait until the job runs, has an idle spare, and has committed a step above `step`."""
     return job.wait_for_status(
         lambda status: (
-            status.state == "running"
+            status.state in ACTIVE_STATES
             and status.committed_step > step
             and any(not node.ranks and not node.incoming_ranks for node in status.nodes)
         ),
@@ -64,7 +66,7 @@ def reclaim(job, node):
     os.kill(node.pid, signal.SIGTERM)
     return job.wait_for_status(
         lambda status: (
-            status.state == "running"
+            status.state in ACTIVE_STATES
             and any(other.id != node.id and other.ranks == node.ranks for other in status.nodes)
         ),
         "the takeover",
@@ -79,7 +81,7 @@ def kill_and_recover(job, node):
     """Return the first status in which the job runs without the node."""
     kill(node)
     return job.wait_for_status(
-        lambda status: status.state == "running" and node.id not in {n.id for n in status.nodes}
+        lambda status: status.state in ACTIVE_STATES and node.id not in {n.id for n in status.nodes}
     )
 
 

@@ -37,7 +37,7 @@ class SandboxJob:
         self._wait_for_arrival(index, 0)
         return self.job.wait_for_status(
             lambda status: (
-                status.state == "running"
+                status.state in gated.ACTIVE_STATES
                 and any(not node.ranks and not node.incoming_ranks for node in status.nodes)
             ),
             "an idle spare",
