@@ -29,7 +29,9 @@ class ReleasedJob(SandboxJob):
         self.gate_path = job.root / "home" / "gate"
         self.executable, self.command, self._migrate_options = None, (), None
         # The pinned commit compiles its engine once for all tests.
-        job.environment["XDG_CACHE_HOME"] = str(ROOT / ".ci" / "releases" / "cache")
+        (cache := ROOT / ".ci" / "releases" / "cache" / "tideover").mkdir(parents=True, exist_ok=True)
+        (job.root / "home" / ".cache").mkdir()
+        (job.root / "home" / ".cache" / "tideover").symlink_to(cache)
         self.add_programs(*MODELS.glob("*.py"))
         self.add_input("input.txt", b"".join(b"%d\n" % index for index in range(1000)))
         self.add_input("settings.txt", b"0 0.25\n")
