@@ -29,7 +29,9 @@ class ReleasedJob(SandboxJob):
         self.gate_path = job.root / "home" / "gate"
         self.executable, self.command, self._migrate_options = None, (), None
         # The pinned commit compiles its engine once for all tests.
-        (cache := ROOT / ".ci" / "releases" / "cache" / "tideover").mkdir(parents=True, exist_ok=True)
+        (cache := ROOT / ".ci" / "releases" / "cache" / "tideover").mkdir(
+            parents=True, exist_ok=True
+        )
         (job.root / "home" / ".cache").mkdir()
         (job.root / "home" / ".cache" / "tideover").symlink_to(cache)
         self.add_programs(*MODELS.glob("*.py"))

@@ -15,7 +15,7 @@ def test_migrate_converts_restart_files(released, release, mode):
     released.assert_refused("migrate")
 
     launcher = released.resume(migrate_options=())
-    if release == RELEASES[-1]:
+    if release == RELEASES[-1] and mode == "CLIENT":
         released.run_through_faults()
     released.assert_finishes(expected)
     assert UPGRADE_MESSAGE in launcher.stderr

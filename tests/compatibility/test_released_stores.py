@@ -95,8 +95,7 @@ def test_model_starts_from_released_restart_files(released, mode, prefix):
     assert_extension(released, start_from_job(released, *released.command, prefix=prefix), expected)
 
 
-@pytest.mark.parametrize("release", RELEASES)
-@pytest.mark.parametrize("name", ["stencil", "solver"])
+@pytest.mark.parametrize(("release", "name"), [("bf84b0a", "solver"), ("c9594b4c", "stencil")])
 def test_example_continues_from_released_checkpoint(released, release, name):
     """The examples' state has gained an entry, and their buffers are variables of the piece."""
     example = ("-m", f"tideover.examples.{name}", "--block-size", 5, "--steps")

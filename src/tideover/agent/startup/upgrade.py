@@ -178,6 +178,8 @@ def _run_upgrade(
 ) -> None:
     log, released = CommitLog(store), get_released_job(job, tail)
     kind, source = get_released_kind(released.identity), find_source(log, job, tail)
+    if tail.failure and tail.failure.is_permanent:
+        raise ConversionError("has checkpoints that its release has found to be incomplete")
     first_record = log.read(1) if job.origin else None
     if job.origin and (not source or (first_record and source[0] in first_record.commits)):
         raise ConversionError("has saved no step since its --restart-from")
