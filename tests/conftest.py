@@ -18,7 +18,6 @@ from tests.harness.sandbox_job import SandboxJob
 # No installation can remove these causes.
 HARDWARE_SKIP_REASONS = (
     "needs x86-64-v3",
-    "without huge pages every capture is a copy",
     "a binding is visible only with two CPUs",
     "needs namespaces and /dev/fuse",
 )

@@ -11,10 +11,14 @@ from tests.harness.commands import is_running, read_files, wait_until
 from tests.harness.driver import TOKEN
 from tideover.protocol import history
 
-SQUEEZE = [{"kind": "reclaim", "selector": "node_and_replica", "time_s": 1, "notice_s": 2}]
+SQUEEZE = [
+    {"time_s": 0.2, "kind": "no_capacity", "duration_s": 2},
+    {"time_s": 0.3, "kind": "reclaim", "selector": "all", "notice_s": 1.5},
+]
 SECRETS = {
+    "CHAT_WEBHOOK_URL": "https://host/third-secret",
     "AWS_SECRET_ACCESS_KEY": "first-secret",
-    "DATABASE_URL": "postgres://user:second-secret@localhost",
+    "DATABASE": "postgres://me:second-secret@host",
 }
 SECTIONS = {
     "c": {
@@ -51,15 +55,13 @@ def test_reclaim_crash_sudden_loss_total_loss_and_squeeze(sandbox_job, language)
     wait_until(lambda: not any(is_running(item.pid) for item in processes), "the processes' end")
     stored = b"".join(read_files(job.store_path).values())
     assert b"GATE_PORT=" in stored
-    assert not [
-        text for text in (b"first-secret", b"second-secret", TOKEN.encode()) if text in stored
-    ]
+    secrets = ("first-secret", "second-secret", "third-secret", TOKEN)
+    assert not [text for text in secrets if text.encode() in stored]
 
     (trace_path := job.root / "trace.json").write_text(json.dumps({"events": SQUEEZE}))
     job.environment["LONGER"] = "environment " * 1000
     sandbox_job.start(2, 2, "--failure-timeout", "3s", "--faults", trace_path, *arguments)
-    notices = job.wait_for_events(history.NoticeReceived, 3)
-    warned_ids = {entry.node_id for entry in notices[1:]}
+    warned_ids = set(job.wait_for_events(history.FaultInjected, 2)[1].member_ids)
     job.wait_for_status(lambda status: warned_ids.isdisjoint(node.id for node in status.nodes))
     sandbox_job.advance_to_gate(4)
 
