@@ -11,7 +11,7 @@ def test_publication_waits_for_the_upload_of_a_warned_node(job, s3):
     has_chunk, has_piece, may_store_piece, has_output = (threading.Event() for _ in range(4))
 
     def handle_request(request):
-        if request.method == "PUT" and "/chunks/" in request.key:
+        if request.method == "PUT" and "/chunks/" in request.key and request.body == b"values":
             has_chunk.set()
             has_piece.wait(TIMEOUT_SECONDS)
         elif request.method == "PUT" and ".piece" in request.key and has_chunk.is_set():
