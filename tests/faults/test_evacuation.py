@@ -2,6 +2,7 @@
 
 import threading
 
+from tests.harness.builds import build_model
 from tests.harness.commands import TIMEOUT_SECONDS, poll_until, require_precondition
 from tests.harness.loopback_s3 import OUTPUT_PREFIX
 from tests.harness.model import UNBOUNDED_STEP_COUNT
@@ -48,11 +49,10 @@ def test_small_final_output_does_not_wait_for_the_upload_of_a_warned_node(job, s
         return all("notice" in agent.stderr for agent in agents)
 
     s3.handle_request = handle_request
-    setup = 'state["field"] = np.random.default_rng(comm.rank).random(250_000)'
-    end = "gate.pass_gate()"
-    job.write_program(setup, end=end, step_count=3)
+    setup = "static double field[250000]; for (int i = 0; i < 250000; i++) field[i] = drand48();"
+    build_model(job, "c", 3, setup=setup, end="pass_gate();")
     agents = [job.start_model_agent("--nodes=2", "--notice=10m") for _ in range(2)]
-    job.wait_for_step(3, "committed_step")
+    job.wait_for_status(lambda status: status.step >= 3 and status.committed_step)
     for agent in agents:
         agent.process.terminate()
     require_precondition(poll_until(are_nodes_warned), "both nodes have a notice")

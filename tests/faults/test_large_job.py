@@ -9,10 +9,11 @@ from tideover.agent.memory import read_memory
 from tideover.protocol import history
 from tideover.protocol.coordinator.pacing import MIN_PACED_MEMBER_COUNT
 
-NODES_PER_CORE = 8
+# A node copies its image of 24 MB twice a second.
+NODES_PER_CORE = 1
 MAX_NODE_COUNT = 128
-# Four times a node's memory, which leaves the rest to other tests.
-BYTES_PER_NODE = 100_000_000
+# A node's processes and cache.
+BYTES_PER_NODE = 250_000_000
 
 
 def compute_node_count():

@@ -111,7 +111,9 @@ def test_node_of_discarded_job_does_not_overwrite_output(job, wake_signal):
         (output_directory / f"result_{{index}}.txt").write_text("{text}" * 3000)
     """
     job.write_program(end=end.format(text="old"), step_count=5)
-    agent = job.start_model_agent("--nodes", 1, "--flush-bandwidth", "100kB/s")
+    agent = job.start_model_agent(
+        "--nodes", 1, "--flush-bandwidth", "100kB/s", "--skip-final-flush"
+    )
     is_publishing = poll_until(lambda: list(job.store_path.glob("job/output/result_*")))
     require_precondition(is_publishing, "the node publishes its final output")
     send_signal(processes := agent.list_processes(), signal.SIGSTOP)
