@@ -43,7 +43,7 @@ Only the chosen ones were built.
 ## Evidence (measured)
 
 - `tests/forwarding` compares with each release's uninterrupted run.
-- By hand, MITgcm's baroclinic gyre with 4 ranks was stopped by `c9594b4c`, whose installation was then deleted. It was resumed through injected kills and a
-  reclaim. Of 888 files, 884 were identical, and the four `STDOUT` files differed in their timers.
+- By hand, MITgcm's baroclinic gyre with 4 ranks was stopped once by each release, whose installation was then deleted. It was resumed through injected
+  kills and a reclaim. Each time, 884 of 888 files were identical, and the four `STDOUT` files differed. In rank 0's, only timers did.
 - By hand, a model with 200 MB in each rank had a takeover before its first new step, three times, and once during a pause that was put between the
   restorer's `mmap` calls and its reads. Each output was identical.
