@@ -3,7 +3,6 @@
 import dataclasses
 import os
 import signal
-import struct
 
 import msgspec
 import pytest
@@ -12,8 +11,6 @@ from tests.image import corpus
 from tests.image.driver import run_plan
 from tideover.image import records
 from tideover.support import procfs
-from tideover.support.libc import Call
-from tideover.tracing.batch import CallBatch
 
 pytestmark = pytest.mark.usefixtures("kernel_support")
 
@@ -88,23 +85,6 @@ def check_signal_queue(plan, processes):
 def test_periodic_timer_has_at_most_one_queued_signal(tmp_path):
     options = {"restore_interval": 1, "prepare_capture": check_signal_queue}
     check_exactness(["processes timers"], tmp_path, **options)
-
-
-def add_signal_reader(plan, processes):
-    """The sandbox refuses the call in a program, but an image can hold its result."""
-    for process in processes.values():
-        if not os.path.lexists(f"/proc/{process.pid}/fd/90"):
-            batch, mask = CallBatch(), struct.pack("Q", 1 << signal.SIGUSR1 - 1)
-            batch.add_call(Call.SIGNALFD4, -1, mask, 8, os.O_NONBLOCK)
-            process.leader.run_batch(batch)
-            process.leader.run_system_call(Call.DUP2, batch.results[0], 90)
-            process.leader.run_system_call(Call.CLOSE, batch.results[0])
-
-
-def test_signalfd_keeps_its_mask_and_unread_signal(tmp_path):
-    plan = corpus.create_plan(["descriptors signal_reader"], tmp_path, restore_interval=1)
-    result = run_plan(dataclasses.replace(plan, prepare_capture=add_signal_reader))
-    assert result.outputs == [b"b'\\n\\x00\\x00\\x00' {<Signals.SIGUSR2: 12>}\n"]
 
 
 def replace_mapped_file(plan, processes):

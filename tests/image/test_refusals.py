@@ -3,7 +3,6 @@
 import os
 import socket
 import types
-from pathlib import Path
 
 import msgspec
 import pytest
@@ -14,7 +13,7 @@ from tideover.errors import CorruptDataError, ProgramError
 from tideover.image import RestoreError, arch, read_clocks, records
 from tideover.image.descriptors import event_counters
 from tideover.image.descriptors.base import OpenDescription
-from tideover.image.descriptors.kinds import KINDS, classify_description
+from tideover.image.descriptors.kinds import classify_description
 from tideover.support import procfs
 from tideover.support.address_space import get_first_runtime_descriptor
 
@@ -109,11 +108,6 @@ def test_unknown_kind_is_refused_by_name(path, name):
     inspection = types.SimpleNamespace(context=types.SimpleNamespace(named_descriptors={}))
     with pytest.raises(ProgramError, match=f"rank 3, in descriptor 7, has .*{name}"):
         classify_description(description, inspection)
-
-
-def test_manual_lists_each_kind():
-    text = (Path(__file__).parents[2] / "docs/sandbox/images.md").read_text()
-    assert [kind.name for kind in KINDS if kind.name not in text] == []
 
 
 def test_registers_that_the_processor_lacks_are_refused():

@@ -165,6 +165,7 @@ class SandboxDriver:
         self._settings = msgspec.structs.replace(
             self._settings,
             monotonic_ns=clocks.monotonic_ns + elapsed_seconds * 10**9,
+            monotonic_raw_ns=clocks.monotonic_raw_ns,
             boottime_ns=clocks.boottime_ns + elapsed_seconds * 10**9,
         )
         # While the old sandbox exists, the new one cannot get its device numbers.

@@ -71,6 +71,11 @@ def test_clocks_continue_from_the_settings(driver):
     assert 0 <= boottime - 5 <= elapsed_seconds
 
 
+def test_raw_clock_does_not_go_back_on_a_machine_with_another_drift(driver):
+    driver.enter(monotonic_ns=10**18, monotonic_raw_ns=2 * 10**18).start_expressions()
+    assert driver.evaluate("time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)") >= 2 * 10**18
+
+
 def test_only_private_directories_are_writable(driver):
     driver.enter(has_file_server=True).start_expressions()
     expected = {

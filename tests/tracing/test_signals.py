@@ -1,7 +1,8 @@
 """A signal from outside never reaches the program, and each of its own does."""
 
+import os
 import signal
-from pathlib import Path
+import time
 
 import pytest
 
@@ -158,32 +159,30 @@ def test_outside_sigcont_of_a_child_that_the_program_has_stopped_is_reported(dri
     assert (type(event), event.pid) == (Killed, driver.evaluate("child.pid"))
 
 
-def test_pairs_of_outside_signals_interrupt_no_thread(driver):
+def test_burst_of_outside_signals_interrupts_no_thread(driver):
     """A thread that left a stop took the signal that had woken another one."""
     driver.start_expressions("""
-        import select
-        results = []
+        wrong_results, events, data = [], ctypes.create_string_buffer(12), bytes(1 << 17)
 
-        def wait_for_events(descriptor):
+        def repeat_call(expected, *arguments):
             while True:
-                results.append(call_kernel(232, descriptor, ctypes.create_string_buffer(12), 1, -1))
+                if (result := call_kernel(*arguments)) != expected:
+                    wrong_results.append(result)
 
-        for _ in range(4):
-            threading.Thread(target=wait_for_events, args=[call_kernel(291, 0)]).start()
+        def drain_pipe():
+            while os.read(reader, 1 << 16):
+                time.sleep(0.001)
+
+        reader, writer = os.pipe()
+        calls = [(0, 232, call_kernel(291, 0), events, 1, 3)] * 3
+        for call in (*calls, (len(data), 1, writer, data, len(data))):
+            threading.Thread(target=repeat_call, args=call).start()
+        threading.Thread(target=drain_pipe).start()
     """)
     (process,) = driver.list_ranks()
-
-    def is_idle():
-        return all(read_status(item.id)["State"][0] == "S" for item in process.threads())
-
-    def count_waiting_threads():
-        paths = (Path(f"/proc/{item.id}/syscall") for item in process.threads())
-        return sum(path.read_text().startswith("232 ") for path in paths)
-
-    wait_until(lambda: count_waiting_threads() == 4)
-    for index in range(400):
-        process.send_signal(signal.SIGTERM)
-        sum(range(50 * index))  # The second signal falls on each part of the first one's stop.
-        process.send_signal(signal.SIGUSR1)
-        wait_until(is_idle)
-    assert driver.evaluate("results") == []
+    for index in range(4000):
+        os.kill(process.pid, signal.SIGTERM)
+        sum(range(index % 50 * 200))  # The second signal falls on each part of the first's stop.
+        os.kill(process.pid, signal.SIGUSR1)
+        time.sleep(0.0003)
+    assert driver.evaluate("wrong_results") == []

@@ -1,4 +1,4 @@
-"""Captures and restores the process trees of a group. See docs/sandbox/images.md."""
+"""Captures and restores the process trees of a group. See docs/programs.md."""
 
 from tideover.image.capture import Capture, inspect_trees
 from tideover.image.context import ImageContext

@@ -27,6 +27,8 @@ from tideover.image.state import Inspection
 from tideover.image.threads import save_threads
 from tideover.tracing.stopped import StoppedProcess
 
+_SAVED_CLOCKS = (time.CLOCK_MONOTONIC, time.CLOCK_BOOTTIME, time.CLOCK_MONOTONIC_RAW)
+
 
 class Capture:
     """All of an image except its pages. It is valid until the thaw, and holds no resource.
@@ -125,5 +127,5 @@ def _describe_trees(
         descriptions=descriptions,
         system_v=system_v.save_objects(pages),
         tracer_state=context.tracer.save_state(context.saved_directories),
-        clocks=Clocks(time.monotonic_ns(), time.clock_gettime_ns(time.CLOCK_BOOTTIME)),
+        clocks=Clocks(*map(time.clock_gettime_ns, _SAVED_CLOCKS)),
     )

@@ -13,5 +13,5 @@ def refuse_object(owner: str, kind: str) -> NoReturn:
     """Stop the job, since `owner` has a kernel object of a `kind` that no image can hold."""
     raise ProgramError(
         f"{owner} has {kind}, which a checkpoint cannot hold;"
-        " docs/sandbox/images.md lists the kinds of objects that it can"
+        " docs/programs.md lists the kinds of objects that it can"
     )

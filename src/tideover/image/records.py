@@ -24,6 +24,7 @@ class Clocks(Record):
 
     monotonic_ns: int
     boottime_ns: int
+    monotonic_raw_ns: int = 0
 
 
 class PageRun(msgspec.Struct, array_like=True):
@@ -128,10 +129,6 @@ class EventCounter(Record, tag="eventfd"):
     is_semaphore: bool
 
 
-class SignalReader(Record, tag="signalfd"):
-    mask: int
-
-
 class TimerReader(Record, tag="timerfd"):
     clock: int
     remaining_ns: int
@@ -166,7 +163,6 @@ DescriptionState = (
     | UnixSocket
     | NetworkSocket
     | EventCounter
-    | SignalReader
     | TimerReader
     | ProcessHandle
     | Epoll

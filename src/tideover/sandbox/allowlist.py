@@ -1,4 +1,4 @@
-"""Which system calls a rank may make. docs/sandbox/isolation.md describes the classes."""
+"""Which system calls a rank may make. docs/programs.md describes the classes."""
 
 import errno
 import mmap

@@ -28,12 +28,18 @@ def enter_user_namespace() -> None:
     procfs.write_file("/proc/self/gid_map", f"{group_id} {group_id} 1")
 
 
-def prepare_child_namespaces(monotonic_ns: int | None, boottime_ns: int | None) -> None:
+def prepare_child_namespaces(
+    monotonic_ns: int | None, boottime_ns: int | None, monotonic_raw_ns: int = 0
+) -> None:
     """Make the next child pid 1, with clocks that continue from the given values."""
     call_kernel(Call.UNSHARE, _CLONE_NEWPID | _CLONE_NEWTIME)
     # An offset is relative to the initial namespace. The new one has inherited the caller's.
     lines = procfs.read_file("/proc/self/timens_offsets").decode().splitlines()
     offsets = {name: int(s) * 10**9 + int(ns) for name, s, ns in map(str.split, lines)}
+    if monotonic_ns is not None and monotonic_raw_ns:
+        # The two clocks have one offset, and drift apart at another rate on each machine.
+        drift_ns = -time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) + time.monotonic_ns()
+        monotonic_ns = max(monotonic_ns, monotonic_raw_ns + drift_ns)
     for name, clock, value_ns in (
         ("monotonic", time.CLOCK_MONOTONIC, monotonic_ns),
         ("boottime", time.CLOCK_BOOTTIME, boottime_ns),

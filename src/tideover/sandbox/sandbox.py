@@ -109,7 +109,9 @@ def enter_sandbox(
     with _explain_failure():
         if namespaces.needs_user_namespace():
             namespaces.enter_user_namespace()
-        namespaces.prepare_child_namespaces(settings.monotonic_ns, settings.boottime_ns)
+        namespaces.prepare_child_namespaces(
+            settings.monotonic_ns, settings.boottime_ns, settings.monotonic_raw_ns
+        )
         if run_file_server is not None:
             fuse_descriptor = os.open(mounts.FUSE_DEVICE, os.O_RDWR)
     exit_reader, exit_writer = os.pipe()

@@ -28,6 +28,7 @@ class SandboxSettings(msgspec.Struct, frozen=True, kw_only=True):
         hidden_paths: These do not exist below a read-only directory. The file server hides others.
         monotonic_ns: The value from which CLOCK_MONOTONIC continues, or None for the host's.
         boottime_ns: Likewise, for CLOCK_BOOTTIME.
+        monotonic_raw_ns: The least value from which CLOCK_MONOTONIC_RAW continues.
     """
 
     mount_directory: str
@@ -37,6 +38,7 @@ class SandboxSettings(msgspec.Struct, frozen=True, kw_only=True):
     hidden_paths: tuple[str, ...] = ()
     monotonic_ns: int | None = None
     boottime_ns: int | None = None
+    monotonic_raw_ns: int = 0
 
 
 def list_read_only_directories() -> tuple[str, ...]:

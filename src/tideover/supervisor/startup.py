@@ -75,7 +75,10 @@ def _run_sandbox(
         if (state := reader.state).is_launched:
             clocks = read_clocks(reader.get_section("image"))
             sandbox_settings = replace(
-                sandbox_settings, monotonic_ns=clocks.monotonic_ns, boottime_ns=clocks.boottime_ns
+                sandbox_settings,
+                monotonic_ns=clocks.monotonic_ns,
+                boottime_ns=clocks.boottime_ns,
+                monotonic_raw_ns=clocks.monotonic_raw_ns,
             )
         else:
             state = replace(state, first_runtime_descriptor=get_first_runtime_descriptor())

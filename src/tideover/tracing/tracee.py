@@ -65,12 +65,14 @@ class Tracee:
         is_interrupted: Whether PTRACE_INTERRUPT has been sent since its last stop.
         is_group_stopped: Whether a stop signal of the program has stopped its process.
         vfork_child: The process for whose exec or exit the thread waits.
+        burst_end_time: Until then each call has an exit stop, since signals arrive from outside.
     """
 
     def __init__(self, pid: int, tid: int) -> None:
         self.pid, self.tid = pid, tid
         self.is_held = self.is_interrupted = self.is_group_stopped = False
         self.vfork_child: int | None = None
+        self.burst_end_time = 0.0
         self.wait: Wait | None = None
         self.exit_handler: ExitHandler | None = None
         self._substitution: _Substitution | None = None
@@ -78,6 +80,10 @@ class Tracee:
     @property
     def needs_exit_stop(self) -> bool:
         return self._substitution is not None or self.exit_handler is not None
+
+    @property
+    def is_in_burst(self) -> bool:
+        return time.monotonic() < self.burst_end_time
 
     def interrupt(self) -> None:
         ptrace.send_request(ptrace.Request.INTERRUPT, self.tid)
@@ -155,6 +161,8 @@ class Tracee:
             ptrace.write_registers(self.tid, substitution.registers._replace(result=result))
         elif result != registers.result:
             ptrace.write_registers(self.tid, registers._replace(result=result))
+        elif self.burst_end_time and find_remainder(self.pid, registers):
+            is_interrupted = True
         if is_interrupted:
             self.interrupt()  # Another thread may take the signal, and leave this one no stop.
         else:

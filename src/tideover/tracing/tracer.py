@@ -30,6 +30,7 @@ CallPolicy = Callable[[int, Registers, int], str | None]
 EXECUTION_FAILURE_CODE = 127
 _EXIT_POLL_SECONDS = 0.05  # The exit of a main thread before its other threads sends no SIGCHLD.
 _VDSO_LOOP_SECONDS = 0.001
+_SIGNAL_BURST_SECONDS = 1.0
 _CONTINUATION_DESCRIPTION = "was stopped by the program, and continued by SIGCONT from outside"
 _SIG_IGN_ACTION = struct.pack("4Q", 1, 0, 0, 0)
 
@@ -403,17 +404,20 @@ class Tracer:
             tracee.restore_registers()
             tracee.wait = None
         if own_info is None or ptrace.read_queued_signals(tid, is_shared=True):
-            self._interrupt_other_threads(tracee)
+            self._interrupt_other_threads(tracee, is_from_outside=own_info is None)
         self._resume(tracee, 0 if own_info is None else number)
 
-    def _interrupt_other_threads(self, tracee: Tracee) -> None:
+    def _interrupt_other_threads(self, tracee: Tracee, is_from_outside: bool) -> None:
         """`tracee` may take a signal that has woken another thread, which then has no stop.
 
-        That signal can also arrive while `tracee` leaves its stop. After an interrupt, the tracer
-        sees the exit of the other thread's call.
+        Any thread that leaves a stop can do so. Signals from outside come in bursts, so after one
+        the tracer sees the exit of every call for a while.
         """
-        for other in self._tracees.values():
-            if other.pid == tracee.pid and not (other is tracee or other.is_held):
+        threads = [other for other in self._tracees.values() if other.pid == tracee.pid]
+        for other in threads:
+            if is_from_outside and len(threads) > 1:
+                other.burst_end_time = time.monotonic() + _SIGNAL_BURST_SECONDS
+            if not (other is tracee or other.is_held):
                 with contextlib.suppress(ProcessLookupError):
                     other.interrupt()
 
@@ -431,7 +435,7 @@ class Tracer:
             self._resume(tracee)
 
     def _resume(self, tracee: Tracee, signal_number: int = 0) -> None:
-        request = Request.SYSCALL if tracee.needs_exit_stop else Request.CONT
+        request = Request.SYSCALL if tracee.needs_exit_stop or tracee.is_in_burst else Request.CONT
         if tracee.tid in self._vdso_exits:
             request = request if tracee.needs_exit_stop else Request.SINGLESTEP
         elif self._is_freezing and tracee.pid not in self._list_running_pids():

@@ -135,16 +135,6 @@ def run_generated_files():
             record_values(bool(os.read(descriptor, 1 << 16)))
 
 
-def run_signal_reader():
-    """The driver makes descriptor 90 a signalfd for SIGUSR1."""
-    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1, signal.SIGUSR2])
-    for step in iterate_steps(3):
-        if step == 1:
-            signal.raise_signal(signal.SIGUSR2)
-            signal.raise_signal(signal.SIGUSR1)
-    record_values(os.read(90, 1024)[:4], signal.sigpending())
-
-
 def run_events():
     """eventfd, timerfd and pidfd in epoll instances, with consumed edges and a closed number."""
     counter = os.eventfd(5, os.EFD_NONBLOCK)

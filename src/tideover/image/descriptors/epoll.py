@@ -18,7 +18,6 @@ from tideover.image.records import (
     EpollTarget,
     NamedStream,
     NetworkSocket,
-    SignalReader,
     TimerReader,
     UnixSocket,
 )
@@ -90,7 +89,7 @@ def discard_new_edges(descriptor: int, epoll: Epoll, descriptions: list[Descript
 def _is_external(state: DescriptionState) -> bool:
     """Return whether a target can become ready while the trees are frozen, or by a restore."""
     is_reset = isinstance(state, UnixSocket) and state.is_reset
-    return is_reset or isinstance(state, NamedStream | NetworkSocket | SignalReader | Epoll)
+    return is_reset or isinstance(state, NamedStream | NetworkSocket | Epoll)
 
 
 def _consume_events(descriptor: int, count: int) -> None:

@@ -12,7 +12,6 @@ from tideover.image.descriptors import (
     network_sockets,
     pipes,
     process_handles,
-    signal_readers,
     timer_readers,
     unix_sockets,
 )
@@ -33,7 +32,6 @@ KINDS = (
     _define_kind("TCP and UDP sockets", records.NetworkSocket, network_sockets),
     _define_kind("epoll", records.Epoll, epoll),  # Before eventfd, whose test makes events.
     _define_kind("eventfd", records.EventCounter, event_counters),
-    _define_kind("signalfd", records.SignalReader, signal_readers),
     _define_kind("timerfd", records.TimerReader, timer_readers),
     _define_kind("pidfd", records.ProcessHandle, process_handles),
 )

@@ -125,7 +125,6 @@ def restore_descriptors(
                 descriptors[index] = descriptor
         unfilled = {index for index, item in enumerate(descriptions) if type(item.state) is Epoll}
         for thread, table in tables:
-            # A signalfd wakes epoll for the signals of the process that added it.
             for index in unfilled & {entry.description for entry in table}:
                 epoll.add_targets(thread, index, descriptors, restoration)
                 unfilled.remove(index)
