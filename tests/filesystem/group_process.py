@@ -85,8 +85,10 @@ def run_group(settings, user_id, is_old_kernel, snapshot_bytes, descriptors):
     Path("/proc/self/gid_map").write_text(f"{user_id} {host_group_id} 1")
     os.umask(0o022)
     fuse_descriptor = os.open("/dev/fuse", os.O_RDWR)
-    arguments = settings, fuse_descriptor, commands, events, snapshot_bytes
+    fuse_descriptors = fuse_descriptor, os.open("/dev/fuse", os.O_RDWR)
+    arguments = settings, fuse_descriptors, commands, events, snapshot_bytes
     server_pid = fork_process(run_memory_server, *arguments)
+    os.close(fuse_descriptors[1])
     commands.close()
     events.close()
     call_kernel(Call.UNSHARE, CLONE_NEWPID)

@@ -102,14 +102,14 @@ class PlainHost:
 class MemoryStorage:
     """Executes the harness's commands from `commands`, and sends its requests on `events`."""
 
-    def __init__(self, settings, fuse_descriptor, commands, events, snapshot):
+    def __init__(self, settings, fuse_descriptors, commands, events, snapshot):
         self._commands, self._events, self._segments = commands, events, []
         segments, blocks = snapshot or (None, {})
         self.contents, self.host = (
             MemoryContents(blocks),
             PlainHost(settings.shared_directories[0], settings.hidden_paths),
         )
-        self._file_system = FileSystem(settings, fuse_descriptor)
+        self._file_system = FileSystem(settings, fuse_descriptors)
         self._file_system.connect_storage(self)
         self._file_system.load_metadata(segments)
         asyncio.get_running_loop().add_reader(commands, self._execute_command)
@@ -152,9 +152,9 @@ class MemoryStorage:
         send_object(self._commands, result)
 
 
-def run_memory_server(settings, fuse_descriptor, commands, events, snapshot_bytes):
+def run_memory_server(settings, fuse_descriptors, commands, events, snapshot_bytes):
     async def serve():
-        MemoryStorage(settings, fuse_descriptor, commands, events, pickle.loads(snapshot_bytes))
+        MemoryStorage(settings, fuse_descriptors, commands, events, pickle.loads(snapshot_bytes))
         await asyncio.Event().wait()
 
     asyncio.run(serve())

@@ -45,3 +45,24 @@ def test_copies_and_mappings_see_another_nodes_append(sandbox_job):
     sandbox_job.start(2, 1, "growing_file.py")
     sandbox_job.finish()
     sandbox_job.assert_equal_to_mpiexec(sys.executable, "growing_file.py")
+
+
+def test_moved_input_directory_is_published_and_caches_are_private(sandbox_job):
+    job = sandbox_job.job
+    for name in ("kept", "changed", "removed", "deep/kept", "gone/file"):
+        (path := job.directory / "tables" / name).parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(name)
+    (job.directory / "tables").chmod(0o755)
+    script = """
+        stat -c %a tables > mode; mv tables old; cd old; rm -r removed gone; echo ! >> changed
+        mkdir -p $XDG_CACHE_HOME/numba
+    """
+    options = ["--nodes", 1, "--spares", 0, "--failure-timeout", "100s"]
+    launcher = job.start(*options, "sh", "-ec", script, XDG_CACHE_HOME=str(job.root / "cache"))
+    assert launcher.wait() == 0, launcher.stderr
+    assert read_files(job.output_path) == {
+        "mode": b"755\n",
+        "old/kept": b"kept",
+        "old/changed": b"changed!\n",
+        "old/deep/kept": b"deep/kept",
+    }

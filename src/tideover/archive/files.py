@@ -10,10 +10,10 @@ from tideover.archive.reader import CheckpointReader
 from tideover.checkpoint.piece import PieceLabel
 from tideover.filesystem.content.chunks import download_chunk, get_chunk_key, verify_chunk
 from tideover.filesystem.content.piece import GroupManifest, read_piece
-from tideover.filesystem.manifest import PublishedFile, list_published_files, open_inode_table
+from tideover.filesystem.manifest import PublishedFile, open_entry_table, open_inode_table
 from tideover.filesystem.publication.manifests import map_in_threads
 from tideover.filesystem.publication.output_tree import FileContents, OutputTree
-from tideover.filesystem.records import Entry, Inode, Name, is_private
+from tideover.filesystem.records import Inode, Name, is_private
 from tideover.filesystem.settings import OUTPUT_DIRECTORY, FileServerSettings
 from tideover.filesystem.tables import TableSet
 from tideover.protocol.records import SANDBOX_KEY
@@ -71,7 +71,7 @@ class CheckpointFiles:
 
     def list_files(self) -> list[PublishedFile]:
         """Return what the job has created or changed in its shared directories."""
-        return sorted(list_published_files(self._metadata), key=lambda file: file.path)
+        return sorted(self.open_contents().list_files(), key=lambda file: file.path)
 
     def list_removed_paths(self) -> list[bytes]:
         """Return the inputs that the job has removed or renamed."""
@@ -80,7 +80,7 @@ class CheckpointFiles:
         names = (
             name
             for group in tables
-            for name, entry in group.open_table("entries", Name, Entry).items()
+            for name, entry in open_entry_table(group).items()
             if not entry.inode and not is_private(name[0])
         )
         return sorted(filter(None, (_resolve_name(inodes, name) for name in names)))

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import errno
+import fcntl
 import os
 from collections.abc import Callable, Coroutine
 from typing import Any
@@ -14,6 +15,10 @@ from tideover.filesystem.invalidations import InvalidationThreads
 from tideover.filesystem.kernel_protocol import InitFlag, Opcode
 from tideover.filesystem.node_ids import NodeIds
 from tideover.filesystem.records import PROGRAM_ERRORS, Name
+
+# The mounted connection, and an unused open of the device. Linux 6.1 clones the first into the
+# second only if both were opened in one user namespace.
+FuseDescriptors = tuple[int, int]
 
 _MOUNT_POLL_SECONDS = 0.002
 _MAX_BACKGROUND_REQUESTS = 0xFFFF  # The kernel would hold back a RELEASE beyond this count.
@@ -38,14 +43,15 @@ Handler = Callable[[Request], bytes | Coroutine[Any, Any, bytes]]
 class FuseDevice:
     """`handlers` answer the requests. The kernel treats ENOSYS for `fsync` as a success."""
 
-    def __init__(self, descriptor: int, node_ids: NodeIds, tasks: TaskSet) -> None:
+    def __init__(self, descriptors: FuseDescriptors, node_ids: NodeIds, tasks: TaskSet) -> None:
         self.handlers: dict[int, Handler] = {}
         self.can_map_direct_files = False
-        self._descriptor, self._node_ids, self._tasks = descriptor, node_ids, tasks
+        self._descriptor, self._clone_descriptor = descriptors
+        self._node_ids, self._tasks = node_ids, tasks
         self._buffer = memoryview(bytearray(fuse.MAX_TRANSFER_BYTES + 4096))
         self._lock_waits: dict[int, asyncio.Event] = {}
         self._mapped_writes: set[asyncio.Task[None]] = set()
-        os.set_blocking(descriptor, False)
+        os.set_blocking(self._descriptor, False)
 
     async def start(self) -> None:
         """Wait for the mount, answer INIT, and serve from then on."""
@@ -55,9 +61,10 @@ class FuseDevice:
                 break
             except (BlockingIOError, PermissionError):  # The device cannot be polled unmounted.
                 await asyncio.sleep(_MOUNT_POLL_SECONDS)
-        self._page_threads = InvalidationThreads(self._descriptor, 3)
+        fcntl.ioctl(self._clone_descriptor, fuse.CLONE_IOCTL, fuse.UINT32.pack(self._descriptor))
+        self._page_threads = InvalidationThreads(self._clone_descriptor, 3)
         # These wait for directory locks, whose holders may wait for an invalidation of pages.
-        self._name_threads = InvalidationThreads(self._descriptor, 1)
+        self._name_threads = InvalidationThreads(self._clone_descriptor, 1)
         body = bytes(self._buffer[fuse.IN_HEADER.size : size]).ljust(fuse.INIT_IN.size, b"\0")
         self._send_reply(fuse.IN_HEADER.unpack_from(self._buffer)[1], 0, self._negotiate(body))
         asyncio.get_running_loop().add_reader(self._descriptor, self.read_requests)

@@ -16,6 +16,7 @@ import msgspec
 from tideover.filesystem.concurrency import KeyedMutexes, gather_results
 from tideover.filesystem.context import ServerContext
 from tideover.filesystem.inodes import Inodes
+from tideover.filesystem.manifest import open_entry_table
 from tideover.filesystem.peers import remote, repeatable
 from tideover.filesystem.records import (
     Entry,
@@ -50,7 +51,7 @@ class Directories:
     def __init__(self, context: ServerContext, inodes: Inodes) -> None:
         self._context, self._inodes, self._call = context, inodes, context.peers.call
         tables = context.tables
-        self._entries: Table[Name, Entry] = tables.open_table("entries", Name, Entry)
+        self._entries = open_entry_table(tables)
         self._change_times: Table[int, int] = tables.open_table("shard_times", int, int)
         self._shards: Table[int, Shards] = tables.open_table("shards", int, Shards)
         self._names: dict[int, set[bytes]] = {}

@@ -7,7 +7,7 @@ from typing import Protocol
 from tideover.errors import ProgramError
 from tideover.filesystem.concurrency import TaskSet
 from tideover.filesystem.context import ContentStore, HostView, ServerContext
-from tideover.filesystem.device import FuseDevice
+from tideover.filesystem.device import FuseDescriptors, FuseDevice
 from tideover.filesystem.directories import Directories
 from tideover.filesystem.extended_attributes import ExtendedAttributeRequests
 from tideover.filesystem.file_data import FileData
@@ -42,8 +42,8 @@ class Storage(PeerHost, Protocol):
 class FileSystem:
     """Call `connect_storage` first, and then `load_metadata`. Both need a running event loop."""
 
-    def __init__(self, settings: FileServerSettings, fuse_descriptor: int) -> None:
-        self._settings, self._fuse_descriptor = settings, fuse_descriptor
+    def __init__(self, settings: FileServerSettings, fuse_descriptors: FuseDescriptors) -> None:
+        self._settings, self._fuse_descriptors = settings, fuse_descriptors
 
     def connect_storage(self, storage: Storage) -> None:
         self._storage = storage
@@ -66,7 +66,7 @@ class FileSystem:
             tables,
             self._tasks,
             self._peers,
-            FuseDevice(self._fuse_descriptor, kernel.node_ids, self._tasks),
+            FuseDevice(self._fuse_descriptors, kernel.node_ids, self._tasks),
             kernel,
             self._storage.host,
             self._storage.contents,

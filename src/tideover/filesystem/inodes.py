@@ -72,8 +72,9 @@ class Inodes:
     ) -> None:
         if inode not in self.records:
             # The job's user owns every file, so the owner's bit must show whether it can be read.
+            is_readable = status.is_readable or not stat.S_ISREG(status.mode)
             self.records[inode] = Inode(
-                status.mode if status.is_readable else status.mode & ~stat.S_IRUSR,
+                status.mode if is_readable else status.mode & ~stat.S_IRUSR,
                 status.size,
                 status.mtime_ns,
                 status.mtime_ns,

@@ -9,13 +9,12 @@ other threads have exited.
 
 import asyncio
 import contextlib
-import fcntl
 import itertools
 import os
 import threading
 from collections.abc import Callable
 
-from tideover.filesystem.kernel_protocol import CLONE_IOCTL, UINT32, UINT64
+from tideover.filesystem.kernel_protocol import UINT64
 from tideover.support.channel import create_socket_pair
 from tideover.support.libc import Call, call_kernel
 
@@ -24,17 +23,16 @@ _MAX_MESSAGE_BYTES = 2048
 
 
 class InvalidationThreads:
-    """`thread_count` threads that write notifications for the connection of `fuse_descriptor`."""
+    """`thread_count` threads that write notifications to the device `clone_descriptor`."""
 
-    def __init__(self, fuse_descriptor: int, thread_count: int) -> None:
+    def __init__(self, clone_descriptor: int, thread_count: int) -> None:
         self._socket, thread_socket = create_socket_pair()
         self._socket.setblocking(False)
         self._futures: dict[bytes, asyncio.Future[None]] = {}
         self._ids = itertools.count()
         self._send_mutex = asyncio.Lock()
-        with open("/dev/fuse", "r+b", buffering=0) as clone, thread_socket:
-            fcntl.ioctl(clone, CLONE_IOCTL, UINT32.pack(fuse_descriptor))
-            _start_threads(thread_socket.fileno(), clone.fileno(), thread_count)
+        with thread_socket:
+            _start_threads(thread_socket.fileno(), clone_descriptor, thread_count)
         asyncio.get_running_loop().add_reader(self._socket, self._receive_result)
 
     async def send_notification(self, notification: bytes) -> None:

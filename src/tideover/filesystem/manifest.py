@@ -3,11 +3,19 @@
 import functools
 import os
 import stat
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 
-from tideover.filesystem.records import STRIPE_BYTES, Inode, is_private
+from tideover.filesystem.inputs.records import InputEntry
+from tideover.filesystem.records import (
+    STRIPE_BYTES,
+    Entry,
+    Inode,
+    Name,
+    compute_host_inode,
+    is_private,
+)
 from tideover.filesystem.tables import Table, TableSet
 
 __all__ = ["STRIPE_BYTES", "PublishedFile", "list_published_files"]
@@ -40,6 +48,46 @@ def open_inode_table(tables: TableSet) -> Table[int, Inode]:
 def open_stripe_table(tables: TableSet) -> Table[int, dict[int, int]]:
     """Return, for those inodes, the group of each written stripe after the first."""
     return tables.open_table("stripes", int, dict[int, int])
+
+
+def open_entry_table(tables: TableSet) -> Table[Name, Entry]:
+    """Return the directory entries of the group of `tables`, which override the host's."""
+    return tables.open_table("entries", Name, Entry)
+
+
+def add_moved_inputs(
+    files: Iterable[PublishedFile],
+    segments_by_group: list[list[bytes]],
+    list_inputs: Callable[[bytes], dict[bytes, InputEntry]],
+) -> list[PublishedFile]:
+    """Return `files`, and the unchanged contents of the input directories that have moved."""
+    by_path = {file.path: file for file in files}
+    directories = [
+        file
+        for file in by_path.values()
+        if stat.S_ISDIR(file.mode) and file.host_path not in (None, file.path)
+    ]
+    tables = map(TableSet, segments_by_group if directories else ())
+    replaced_names = {name for item in tables for name in open_entry_table(item)}
+    for directory in directories:
+        assert directory.host_path is not None
+        for name, entry in list_inputs(directory.host_path).items():
+            path = os.path.join(directory.path, name)
+            if path not in by_path and (directory.inode, name) not in replaced_names:
+                by_path[path] = PublishedFile(
+                    path,
+                    compute_host_inode(directory.inode, name, False),
+                    entry.mode,
+                    entry.size,
+                    entry.mtime_ns,
+                    entry.link_target,
+                    0,
+                    {},
+                    os.path.join(directory.host_path, name),
+                )
+                if stat.S_ISDIR(entry.mode):
+                    directories.append(by_path[path])
+    return list(by_path.values())
 
 
 def list_published_files(segments_by_group: Iterable[list[bytes]]) -> Iterator[PublishedFile]:

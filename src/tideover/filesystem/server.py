@@ -7,17 +7,18 @@ import traceback
 from typing import NoReturn
 
 from tideover.filesystem.agent_link import AgentLink
+from tideover.filesystem.device import FuseDescriptors
 from tideover.filesystem.file_system import FileSystem
 from tideover.filesystem.settings import FileServerSettings
 
 
 def run_file_server(
-    settings: FileServerSettings, fuse_descriptor: int, agent_descriptor: int
+    settings: FileServerSettings, fuse_descriptors: FuseDescriptors, agent_descriptor: int
 ) -> NoReturn:
     """Serve the mount until the agent closes its channel, and then end the process."""
 
     async def serve() -> None:
-        file_system = FileSystem(settings, fuse_descriptor)
+        file_system = FileSystem(settings, fuse_descriptors)
         link = AgentLink(settings, agent_descriptor, file_system)
         file_system.connect_storage(link)
         await link.run()

@@ -20,6 +20,7 @@ from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from typing import NoReturn
 
 from tideover.errors import ConfigurationError
+from tideover.filesystem.device import FuseDescriptors
 from tideover.sandbox import allowlist, confinement, mounts, namespaces
 from tideover.sandbox.settings import SAVED_DIRECTORIES, SandboxSettings, is_below_any
 from tideover.support.libc import Call, call_kernel, open_signal_descriptor
@@ -85,7 +86,7 @@ class Sandbox:
 
 def enter_sandbox(
     settings: SandboxSettings,
-    run_file_server: Callable[[int], NoReturn] | None,
+    run_file_server: Callable[[FuseDescriptors], NoReturn] | None,
     kept_descriptors: Collection[int] = (),
     server_descriptors: Collection[int] = (),
 ) -> Sandbox:
@@ -94,7 +95,7 @@ def enter_sandbox(
     The calling process exits with the code of pid 1, or of the file server if that ends first.
 
     Args:
-        run_file_server: Gets the descriptor of the FUSE connection. With None, the root is a
+        run_file_server: Gets the descriptors of the FUSE connection. With None, the root is a
             read-only view of the host.
         kept_descriptors: What pid 1 keeps, apart from the standard streams.
         server_descriptors: What the file server keeps, apart from standard error.
@@ -125,7 +126,9 @@ def enter_sandbox(
         if connection is not None and fuse_descriptor is not None:
             mounts.mount_fuse(settings.mount_directory, fuse_descriptor)
             with connection:
-                socket.send_fds(connection, [b"\0"], [fuse_descriptor])
+                socket.send_fds(
+                    connection, [b"\0"], [fuse_descriptor, os.open(mounts.FUSE_DEVICE, os.O_RDWR)]
+                )
         confinement.close_other_descriptors([*kept_descriptors, exit_writer])
         mounts.build_root(settings, has_fuse_root=run_file_server is not None)
     if run_file_server is not None:
@@ -192,7 +195,7 @@ def _keep_only(descriptors: Collection[int]) -> None:
 
 
 def _start_file_server(
-    run_file_server: Callable[[int], NoReturn], server_descriptors: Collection[int]
+    run_file_server: Callable[[FuseDescriptors], NoReturn], server_descriptors: Collection[int]
 ) -> tuple[int, socket.socket]:
     """Return the server's pid, and the socket on which it expects the mounted FUSE connection."""
     connection, server_connection = socket.socketpair()
@@ -203,11 +206,10 @@ def _start_file_server(
         connection.close()
         _keep_only([*server_descriptors, server_connection.fileno()])
         with server_connection:
-            descriptors = socket.recv_fds(server_connection, 1, 1)[1]
+            descriptors = socket.recv_fds(server_connection, 1, 2)[1]
         while not descriptors:  # The supervisor reports why, and the keeper then ends this process.
             signal.pause()
-        os.set_inheritable(descriptors[0], False)
-        run_file_server(descriptors[0])
+        run_file_server((descriptors[0], descriptors[1]))
     except SystemExit as request:
         os._exit(request.code if isinstance(request.code, int) else 1)
     except BaseException:

@@ -85,7 +85,7 @@ def _run_sandbox(
         del reader  # The keeper and the file server must not keep the agent's buffers mapped.
     sandbox = enter_sandbox(
         sandbox_settings,
-        lambda fuse_descriptor: run_file_server(files, fuse_descriptor, server_descriptor),
+        lambda fuse_descriptors: run_file_server(files, fuse_descriptors, server_descriptor),
         kept_descriptors=(channel.fileno(), words_descriptor, *piece_descriptors),
         server_descriptors=(server_descriptor,),
     )

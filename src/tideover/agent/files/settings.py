@@ -13,11 +13,13 @@ DISK_SHARE = 0.25
 UNSTORED_TIME_SHARE = 1 / 6
 ASSUMED_LINK_BYTES_PER_SECOND = 125e6
 MIN_UNSTORED_BYTES = 4 << 20
+PRIVATE_DIRECTORY_VARIABLES = ("TMPDIR", "XDG_CACHE_HOME", "NUMBA_CACHE_DIR", "MPLCONFIGDIR")
 
 
 def create_server_settings(settings: NodeSettings, job_id: str, group: int) -> FileServerSettings:
     program = settings.program
-    temporary_directories = ("/tmp", "/var/tmp", os.environ.get("TMPDIR") or "/tmp")
+    named_directories = filter(None, map(os.environ.get, PRIVATE_DIRECTORY_VARIABLES))
+    temporary_directories = ("/tmp", "/var/tmp", *named_directories)
     seconds = UNSTORED_TIME_SHARE * min(
         settings.notice_seconds, settings.parameters.max_loss_seconds
     )

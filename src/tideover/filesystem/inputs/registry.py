@@ -200,6 +200,10 @@ class InputRegistry:
             directory = self._find_directory(parent, name)
         return directory.entries.get(name)
 
+    def list_entries(self, path: bytes) -> dict[bytes, InputEntry]:
+        """Return the recorded entries of the directory `path`."""
+        return self._find_directory(path, b"").entries if self.find_status(path) else {}
+
     def _get_batch_key(self, path: bytes, entry: InputEntry, batch_index: int) -> str:
         return f"{self._prefix}/digests/{get_span_name(path, entry, batch_index)}"
 

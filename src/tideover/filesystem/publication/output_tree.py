@@ -18,7 +18,12 @@ from tideover.filesystem.content.extents import (
 )
 from tideover.filesystem.content.piece import GroupManifest
 from tideover.filesystem.inputs.registry import InputRegistry
-from tideover.filesystem.manifest import STRIPE_BYTES, PublishedFile, list_published_files
+from tideover.filesystem.manifest import (
+    STRIPE_BYTES,
+    PublishedFile,
+    add_moved_inputs,
+    list_published_files,
+)
 from tideover.filesystem.publication.links import resolve_links
 from tideover.filesystem.publication.manifests import map_in_threads
 from tideover.filesystem.publication.paths import assign_output_paths
@@ -81,6 +86,12 @@ class FileContents:
         tables = [TableSet(map(self.segments.__getitem__, item.contents)) for item in manifests]
         self._blocks = list(map(open_block_table, tables))
         self._bases = list(map(open_base_table, tables))
+        self._metadata = [[self.segments[digest] for digest in item.metadata] for item in manifests]
+
+    def list_files(self) -> list[PublishedFile]:
+        """Return what the job has created, changed or moved in its shared directories."""
+        files = list_published_files(self._metadata)
+        return add_moved_inputs(files, self._metadata, self._inputs.list_entries)
 
     def read_file(self, file: OutputFile) -> Iterator[Bytes]:
         """Yield the verified bytes of `file`."""
@@ -148,10 +159,7 @@ class OutputTree(FileContents):
         consume: Callable[[int], None],
     ) -> None:
         super().__init__(store, settings, manifests, known_segments, consume)
-        metadata = ([self.segments[digest] for digest in item.metadata] for item in manifests)
-        sources, self.omitted_links = resolve_links(
-            list_published_files(metadata), self._inputs.find_status
-        )
+        sources, self.omitted_links = resolve_links(self.list_files(), self._inputs.find_status)
         self.files = {
             name: self.describe_file(sources[path])
             for name, path in assign_output_paths(sources, settings).items()
