@@ -128,7 +128,7 @@ def test_supervisor_imports_without_the_file_server(driver):
     assert devices
     assert driver.call("evaluate", "os.stat('/').st_dev") not in devices
     assert (
-        driver.call("evaluate", "__import__('tideover.support.units').units.__name__")
+        driver.call("evaluate", "__import__('tideover.support.units').support.units.__name__")
         == "tideover.support.units"
     )
 
