@@ -11,8 +11,8 @@ Parameters:
   InstanceTypes:
     Type: String
     AllowedPattern: "[a-z0-9.-]+(,[a-z0-9.-]+){3}"
-    Default: m6i.24xlarge,m6id.24xlarge,m7i.24xlarge,m5.24xlarge
-    Description: Four different types that the zone offers. Each is a capacity pool.
+    Default: m6i.24xlarge,m6id.24xlarge,m6in.24xlarge,m6idn.24xlarge
+    Description: Four different types that the zone offers, all with the same CPU. Each is a capacity pool.
   MaxMachineCount:
     Type: Number
     Default: 65

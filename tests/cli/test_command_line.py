@@ -105,3 +105,28 @@ def test_include_directory_names_its_upgrade_step(run_command):
     result = run_command("include-directory")
     assert (result.returncode, result.stdout) == (1, "")
     assert "runs unchanged" in result.stderr
+
+
+@pytest.mark.usefixtures("kernel_support")
+@pytest.mark.parametrize(
+    "names",
+    [
+        ("PMI_RANK", "PMI_SIZE", "MPI_LOCALRANKID", "MPI_LOCALNRANKS"),
+        [f"OMPI_COMM_WORLD_{name}" for name in ("RANK", "SIZE", "LOCAL_RANK", "LOCAL_SIZE")],
+    ],
+    ids=["MPICH", "Open MPI"],
+)
+def test_wrapper_script_gets_the_variables_of_mpiexec(job, names):
+    script = "echo " + " ".join(f"${name}" for name in names)
+    launcher = job.start("-n", 3, "--spares", 0, "sh", "-c", script, PMI_RANK="7")
+    assert launcher.wait() == 0, launcher.stderr
+    assert sorted(launcher.stdout.splitlines()) == ["0 3 0 2", "1 3 1 2", "2 3 0 1"]
+
+
+@pytest.mark.usefixtures("kernel_support")
+@pytest.mark.parametrize(("option", "exit_code"), [("-Sn", 0), ("-n", 1)])
+def test_low_descriptor_limit_works_or_names_its_remedy(job, option, exit_code):
+    (job.directory / "model.py").write_text(PROGRAM)
+    launcher = job.start("--spares", 0, "sh", "-c", f"ulimit {option} 256; exec {PYTHON} model.py")
+    assert launcher.wait() == exit_code, launcher.stderr
+    assert ("`ulimit -Sn`" in launcher.stderr) == bool(exit_code)

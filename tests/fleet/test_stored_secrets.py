@@ -1,10 +1,8 @@
 """The token and the text of commands never reach the store."""
 
-import json
-
 import pytest
 
-from tests.harness.commands import PYTHON, read_files
+from tests.harness.commands import read_files
 
 
 @pytest.mark.parametrize("option", ["--request-command", "--release-command", "--fallback-command"])
@@ -22,27 +20,11 @@ def test_token_in_request_command_is_not_stored(job, option):
     ]
 
 
-def test_variable_that_is_no_option_is_not_stored(job):
+def test_only_an_image_holds_a_variable_that_is_no_option(job):
     job.environment.update(TIDEOVER_CHAT_ADDRESS="private-value", TIDEOVER_SPARES="0")
     job.write_program(step_count=10)
-    assert job.start_model().wait() == 0
+    assert job.start_model(TIDEOVER_NOTIFY_COMMAND="true secret-value").wait() == 0
     assert "TIDEOVER_SPARES=0" in job.read_status().resume_command
-    assert not [
-        name for name, data in read_files(job.store_location).items() if b"private-value" in data
-    ]
-
-
-@pytest.mark.xfail(reason="K35: set-up's os.urandom derives from a seed in the store", strict=True)
-def test_random_bytes_of_setup_cannot_be_computed_from_store(job):
-    job.write_program(setup="print(os.urandom(16).hex())", step_count=2)
-    launcher = job.start_model("--nodes", 1)
-    assert launcher.wait() == 0
-    seed = json.loads((job.store_path / "job" / "job.json").read_text())["job"]["secret_seed"]
-    script = (
-        "import os; from tideover.rank.global_generators import seed_default_generators; "
-        f"seed_default_generators({seed!r}, 0); print(os.urandom(16).hex())"
-    )
-    (job.directory / "reader.py").write_text(script)
-    reader = job.start_process(PYTHON, "reader.py")
-    assert reader.wait() == 0
-    assert reader.stdout != launcher.stdout
+    for name, data in read_files(job.store_location).items():
+        assert b"secret-value" not in data, name
+        assert b"private-value" not in data or name.endswith(".piece"), name

@@ -30,8 +30,8 @@ def test_agent_with_copy_of_store_does_not_split_job(job, uses_copy):
 
 
 @pytest.mark.parametrize("uses_copy", [True, False], ids=["copied_store", "control"])
-def test_file_without_a_receipt_leaves_the_output_only_in_a_copy(job, uses_copy):
-    """STORE-23. The resume uses the file server, which must not make the original a copy."""
+def test_file_without_a_receipt_moves_out_of_the_output(job, uses_copy):
+    """STORE-23. The resume uses the file server."""
     job.write_program(step=WAIT_FOR_GATE)
     job.step_seconds, directory = 0, job.store_path / "job"
     expected = job.run_reference(rank_count=1)
@@ -43,9 +43,8 @@ def test_file_without_a_receipt_leaves_the_output_only_in_a_copy(job, uses_copy)
     start_file_server(job)
     job.gates.release()
     assert job.start_model_agent("--nodes", 1).wait() == 0
-    unknown_files = {"frame": b"1"}
-    assert read_files(directory / "output") == expected | ({} if uses_copy else unknown_files)
-    assert read_files(directory / "unknown-output") == (unknown_files if uses_copy else {})
+    assert read_files(directory / "output") == expected
+    assert read_files(directory / "unknown-output") == {"frame": b"1"}
 
 
 @pytest.mark.parametrize("uses_copy", [True, False], ids=["copied_store", "control"])
@@ -63,7 +62,6 @@ def test_finished_job_lacks_an_output_file_only_in_a_copy(job, uses_copy):
     assert (path.name in launcher.stderr) == uses_copy
 
 
-@pytest.mark.xfail(reason="STORE-23: job.json has its former inode", strict=True)
 def test_file_without_a_receipt_leaves_the_output_in_a_copy_of_hard_links(job):
     job.write_program(step=WAIT_FOR_GATE)
     job.step_seconds, directory = 0, job.store_path / "job"

@@ -5,7 +5,7 @@ import struct
 from collections.abc import Iterable
 
 from tideover.forwarding.format import CHANNEL_ADDRESS, CONTROL_DESCRIPTOR
-from tideover.support.libc import PAGE_SIZE, Call
+from tideover.support.libc import PAGE_SIZE, Call, create_memory_file
 
 # As in restorer.c. No released image has memory here.
 SCRIPT_ADDRESS = CHANNEL_ADDRESS + (1 << 35)
@@ -50,6 +50,6 @@ class Script:
         """Create `SCRIPT_DESCRIPTOR`. The script ends in `call`: a function and two arguments."""
         calls = self.add_data(bytes(self._calls) + pack_words((_JUMP, stack_pointer, *call)))
         self._data[:24] = pack_words((calls, setup_address, len(self._data)))
-        with open(os.memfd_create("tideover-script"), "wb") as file:
+        with open(create_memory_file("tideover-script"), "wb") as file:
             file.write(self._data)
             os.dup2(file.fileno(), SCRIPT_DESCRIPTOR)

@@ -16,6 +16,7 @@ from tideover.errors import ProgramError
 from tideover.filesystem.records import is_private
 from tideover.job.isolation import run_in_copy
 from tideover.job.records import OpenFile
+from tideover.support.libc import create_memory_file
 
 # A library reads these at offsets of its own, and keeps their structure in its memory.
 _STRUCTURED_SIGNATURES = (b"\x89HDF", b"CDF\x01", b"CDF\x02", b"CDF\x05")
@@ -104,7 +105,7 @@ def _drain_files(descriptors: list[Descriptor]) -> list[OpenFile]:
     objects, files = _find_file_objects(), []
     for item in descriptors:
         if item.is_writable and (item.number not in objects or item.flags & os.O_WRONLY):
-            os.dup2(os.memfd_create("pending"), item.number)
+            os.dup2(create_memory_file("pending"), item.number)
             os.lseek(item.number, item.offset, os.SEEK_SET)
     ctypes.CDLL(None).fflush(None)
     for item in descriptors:

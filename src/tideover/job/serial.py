@@ -13,7 +13,7 @@ import tempfile
 from pathlib import Path
 
 from tideover.mpi.interface.build import build_libraries
-from tideover.support.libc import open_process_descriptor
+from tideover.support.libc import create_memory_file, open_process_descriptor
 
 _PR_SET_PTRACER = 0x59616D61
 
@@ -62,7 +62,7 @@ def _serve_process(pid: int) -> None:
     if os.fork():
         return
     os.setsid()  # A Ctrl-C must not end the server before the program's MPI_Finalize.
-    words_descriptor = os.memfd_create("words")
+    words_descriptor = create_memory_file("words")
     os.write(words_descriptor, NO_LIMIT.to_bytes(4096, "little"))
     with tempfile.TemporaryDirectory(prefix="tideover-mpi-") as directory:
         mpi_settings = settings.MpiSettings(

@@ -23,7 +23,6 @@ from tideover.supervisor.words import StepWords
 from tideover.tracing.stopped import StoppedProcess
 
 FREEZE_TIMEOUT_SECONDS = 5.0
-APPLICATION_VARIABLE = "TIDEOVER_MPI_APPNUM"
 OUTPUT_DIRECTORY_VARIABLE = "TIDEOVER_OUTPUT_DIRECTORY"
 
 
@@ -94,7 +93,7 @@ class RankTrees:
         for index, streams in enumerate(self.streams):
             rank, command = settings.first_rank + index, settings.commands[index]
             environment = settings.environment | command.variables | self._mpi.get_environment(rank)
-            environment[APPLICATION_VARIABLE] = str(command.index)
+            environment |= _create_launcher_variables(settings, index)
             environment[OUTPUT_DIRECTORY_VARIABLE] = settings.files.output_directory
             path = settings.stdin_path if rank == 0 else os.devnull
             stdin = os.open(path, os.O_RDONLY) if path else os.dup(self.stdin.read_descriptor)
@@ -166,3 +165,15 @@ class RankTrees:
             step_count=self._words.get_step_count(),
             stdin_offset=self.stdin.get_offset(),
         )
+
+
+def _create_launcher_variables(settings: messages.GroupSettings, index: int) -> dict[str, str]:
+    """Wrapper scripts read those that the `mpiexec` of MPICH or of Open MPI sets."""
+    values = {
+        ("PMI_RANK", "PMIX_RANK", "OMPI_COMM_WORLD_RANK"): settings.first_rank + index,
+        ("PMI_SIZE", "OMPI_COMM_WORLD_SIZE"): settings.rank_count,
+        ("MPI_LOCALRANKID", "OMPI_COMM_WORLD_LOCAL_RANK"): index,
+        ("MPI_LOCALNRANKS", "OMPI_COMM_WORLD_LOCAL_SIZE"): len(settings.commands),
+        ("TIDEOVER_MPI_APPNUM",): settings.commands[index].index,
+    }
+    return {name: str(value) for names, value in values.items() for name in names}

@@ -2,10 +2,12 @@
 
 import mmap
 import os
+import resource
 import secrets
 import socket
 from collections.abc import Callable, Collection
 
+from tideover.errors import ProgramError
 from tideover.mpi import calls
 from tideover.mpi.data_plane import client, constants
 from tideover.mpi.hosting import messages
@@ -16,6 +18,7 @@ from tideover.mpi.hosting.saved_format import SavedProcess, SavedRank
 from tideover.mpi.hosting.saving import restore_engine, save_engine
 from tideover.mpi.hosting.stages import ProcessMemory, Stage
 from tideover.mpi.settings import MpiHost, MpiSettings
+from tideover.support.address_space import get_first_runtime_descriptor
 from tideover.transport.diagnosis import find_mismatch
 from tideover.transport.engine.state import Engine
 from tideover.transport.shared_memory import GroupChannels
@@ -64,11 +67,22 @@ class Rank:
                     discard(process)
             elif (process.pid, process.client_address) == (pid, client_address):
                 return process
+        self._check_descriptor_limit(pid)
         token = secrets.randbits(62) + 1
         ProcessMemory(pid).write_word(client.Client, client_address, "token", token)
         return self._add_process(
             (pid, client_address, token), not self.owner and not self.is_initialized
         )
+
+    def _check_descriptor_limit(self, pid: int) -> None:
+        """The engine can raise the soft limit for its own descriptors, but not the hard one."""
+        required_limit = get_first_runtime_descriptor() + self._settings.local_rank_count
+        if (limit := resource.prlimit(pid, resource.RLIMIT_NOFILE)[1]) <= required_limit:
+            raise ProgramError(
+                f"rank {self.rank} has lowered its hard limit of open files to {limit}, and the "
+                f"MPI library needs descriptors above {required_limit}. Lower only the soft limit, "
+                "as with `ulimit -Sn`"
+            )
 
     def _add_process(self, identity: tuple[int, int, int], is_owner: bool) -> Process:
         settings, channels = self._settings, self._channels
