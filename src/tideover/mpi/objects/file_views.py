@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from tideover.mpi.objects.tables import FileView
-from tideover.mpi.objects.type_maps import list_runs
+from tideover.mpi.objects.type_maps import TypeMap, list_runs
 
 
 def _iterate_runs(view: FileView, position: int) -> Iterator[tuple[int, int]]:
@@ -48,3 +48,13 @@ def compute_end_position(view: FileView, file_size: int) -> int:
         tile_count, rest = divmod(length, view.filetype.extent)
         byte_count += tile_count * size + min(rest, size)
     return -(-byte_count // view.etype.size)
+
+
+def is_ascending(type_map: TypeMap, may_overlap: bool) -> bool:
+    """Return whether the displacements start at 0 or above, and never decrease."""
+    minimum = 0
+    for start, size in list_runs(type_map):
+        if start < minimum:
+            return False
+        minimum = start if may_overlap else start + size
+    return True

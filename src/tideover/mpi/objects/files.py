@@ -17,6 +17,7 @@ from tideover.mpi.objects.file_pointers import update_collectively, update_point
 from tideover.mpi.objects.file_views import (
     compute_byte_offset,
     compute_end_position,
+    is_ascending,
 )
 from tideover.mpi.objects.groups import create_group
 from tideover.mpi.objects.infos import create_info
@@ -186,6 +187,11 @@ def set_view(
     is_valid = view.etype.size and not view.filetype.size % view.etype.size
     is_valid = is_valid and (view.filetype.extent > 0 or not view.filetype.size)
     check_argument(is_valid, "The filetype is not a sequence of etypes with a positive extent.")
+    is_checked = not context.call.stage and not context.is_open_mpi
+    for type_map in (view.etype, view.filetype) if is_checked else ():
+        if not is_ascending(type_map, may_overlap="RDONLY" in file.modes):
+            problem = "The view's displacements are negative, decrease or overlap."
+            raise create_file_error("IO", file.path, problem)
     yield from update_collectively(context, file, "REPLACE", 0)
     file.view, file.position = view, 0
     return None

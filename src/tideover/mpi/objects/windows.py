@@ -207,7 +207,8 @@ def query_part(context: Context, window: Window, rank: int) -> tuple[int, int, i
             else own_rank
         )
     check_ranks([rank], len(window.sizes))
-    if not is_shared and rank != own_rank:
+    is_absent = not window.sizes[rank] and window.hints.get(b"alloc_shared_noncontig") == b"true"
+    if is_absent or (not is_shared and rank != own_rank):
         return 0, window.units[rank], 0
     return window.sizes[rank], window.units[rank], _get_part_address(context, window, rank)
 
