@@ -71,6 +71,7 @@ from tideover.mpi.data_plane.reductions import (
 from tideover.mpi.data_plane.requests import (
     begin_collective,
     finish_orphans,
+    finish_orphans_lazily,
     get_request,
     is_complete,
 )
@@ -131,7 +132,9 @@ def enter_engine(call: Call) -> int:
         plane.error, plane.error_communicator = 0, constants.COMM_SELF
         handle_notices(plane)
         action = _continue_call(plane, call, route)
-        if plane.orphans:
+        if route.kind == constants.ACCESS_ROUTE:
+            finish_orphans_lazily(plane)
+        elif plane.orphans:  # The call may have completed an epoch, whose results are then due.
             finish_orphans(plane)
         notify_sleepers(plane)
     libc.pthread_mutex_unlock(plane.mutex)

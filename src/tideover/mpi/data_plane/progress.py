@@ -22,7 +22,7 @@ from tideover.mpi.data_plane.control import (
     withdraw_blocked_report,
 )
 from tideover.mpi.data_plane.reductions import combine_blocks
-from tideover.mpi.data_plane.requests import finish_orphans, release_acknowledgements
+from tideover.mpi.data_plane.requests import finish_orphans_lazily, release_acknowledgements
 from tideover.mpi.data_plane.state import Plane
 from tideover.mpi.data_plane.window_targets import serve_windows
 from tideover.native import libc
@@ -97,7 +97,7 @@ def _finish_poll(plane: Plane, has_moved: bool) -> bool:
         plane.handled_wake_count, has_moved = plane.wake_count, True
     if has_moved:
         release_acknowledgements(plane.engine)
-        finish_orphans(plane)
+        finish_orphans_lazily(plane)
         notify_sleepers(plane)
     return has_moved
 

@@ -32,6 +32,7 @@ from tideover.transport.engine.state import Engine, Operation
 from tideover.transport.messages import ACKNOWLEDGEMENT_CONTEXT, ANY_SOURCE, ANY_TAG, PROC_NULL
 
 _REQUEST_SIZE = get_size(Request)
+_ORPHANS_PER_CALL = 8
 
 
 @native
@@ -257,11 +258,21 @@ def abandon_request(plane: Plane, request: Request) -> None:
 
 @native
 def finish_orphans(plane: Plane) -> None:
-    request, plane.orphans = plane.orphans, Request(0)
+    request, plane.orphans, count = plane.orphans, Request(0), 0
     while request:
         next_request = request.next
         abandon_request(plane, request)
-        request = next_request
+        request, count = next_request, count + 1
+    plane.deferred_scan_count = count // _ORPHANS_PER_CALL
+
+
+@native
+def finish_orphans_lazily(plane: Plane) -> None:
+    """Skip so many scans that the time of each call does not grow with the number of orphans."""
+    if plane.deferred_scan_count:
+        plane.deferred_scan_count -= 1
+    else:
+        finish_orphans(plane)
 
 
 @native

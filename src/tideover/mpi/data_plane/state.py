@@ -201,6 +201,7 @@ class Plane(Structure):
     request_count: int
     unused_request: Request
     orphans: Request
+    deferred_scan_count: int
     callback_count: int
     due_callbacks: RequestCallbacks
     window_count: int
