@@ -4,9 +4,6 @@ from tideover.mpi.data_plane.state import Communicator, Datatype
 from tideover.native.functions import native
 from tideover.native.structures import Inline, Structure, get_size
 
-# The context of all messages below. A reply with data has that of its window's communicator.
-WINDOW_CONTEXT = 6
-
 # The values of `Message.kind`. Those up to `COMPARISON_MESSAGE` access the target's memory.
 ACCUMULATION_MESSAGE, COMPARISON_MESSAGE, FLUSH_MESSAGE, UNLOCK_MESSAGE = range(4)
 FLUSHED_MESSAGE, GRANT_MESSAGE, POST_MESSAGE, COMPLETION_MESSAGE = range(4, 8)
@@ -69,6 +66,8 @@ class Window(Structure):
 
 class Message(Structure):
     """An access also has the target datatype's run offsets, run sizes and axes, and then its data.
+
+    It travels in `WINDOW_CONTEXT`. A reply with data is a message of the window's communicator.
 
     Attributes:
         context: That of the window's communicator, in which the sender has the rank `origin`.

@@ -19,7 +19,6 @@ from tideover.mpi.data_plane.state import Datatype, Plane, Request
 from tideover.mpi.data_plane.transfers import begin_send, fill_header
 from tideover.mpi.data_plane.window_state import (
     MESSAGE_SIZE,
-    WINDOW_CONTEXT,
     Message,
     Window,
     get_target,
@@ -27,6 +26,7 @@ from tideover.mpi.data_plane.window_state import (
 from tideover.native.functions import allocate_on_stack, clear_bytes, copy_bytes, native
 from tideover.native.heap import allocate, free
 from tideover.native.structures import Int64Array, get_size
+from tideover.transport.engine.matching import WINDOW_CONTEXT
 from tideover.transport.engine.messaging import flush_sends, start_send
 from tideover.transport.engine.reductions import UInt8Array
 from tideover.transport.engine.state import HEADER_SIZE, Operation

@@ -29,6 +29,7 @@ from tideover.transport.engine.state import (
 )
 from tideover.transport.messages import ACKNOWLEDGEMENT_CONTEXT, ANY_SOURCE, ANY_TAG
 
+WINDOW_CONTEXT = 6  # That of one-sided calls. No receive matches its messages.
 _ELEMENT_TYPE_MASK = 0xFF00  # In `Header.call`; see `schedules.pack_call`.
 
 
@@ -88,7 +89,7 @@ def _has_envelope(message: Header, context: int, tag: int) -> bool:
 
 @native
 def _find_receive(queue: Queue, message: Header) -> Operation:
-    receive = queue.first
+    receive = Operation(0) if message.context == WINDOW_CONTEXT else queue.first
     while receive and not _has_envelope(message, receive.header.context, receive.header.tag):
         receive = receive.next
     return receive
