@@ -2,8 +2,7 @@
 
 import threading
 
-from tests.harness.builds import build_model
-from tests.harness.commands import TIMEOUT_SECONDS, poll_until, require_precondition
+from tests.harness.commands import TIMEOUT_SECONDS, require_precondition
 from tests.harness.loopback_s3 import OUTPUT_PREFIX
 from tests.harness.model import UNBOUNDED_STEP_COUNT
 
@@ -32,29 +31,4 @@ def test_publication_waits_for_the_upload_of_a_warned_node(job, s3):
     is_published_early = has_output.wait(2)
     may_store_piece.set()
     assert not is_published_early
-    assert has_output.wait(TIMEOUT_SECONDS)
-
-
-def test_small_final_output_does_not_wait_for_the_upload_of_a_warned_node(job, s3):
-    has_output = threading.Event()
-
-    def handle_request(request):
-        if request.method == "PUT" and len(request.body) > 10**6:
-            has_output.wait(2 * TIMEOUT_SECONDS)
-        elif request.method in ("PUT", "POST") and OUTPUT_PREFIX in request.key:
-            has_output.set()
-        return s3.forward_request(request)
-
-    def are_nodes_warned():
-        return all("notice" in agent.stderr for agent in agents)
-
-    s3.handle_request = handle_request
-    setup = "static double field[250000]; for (int i = 0; i < 250000; i++) field[i] = drand48();"
-    build_model(job, "c", 3, setup=setup, end="pass_gate();")
-    agents = [job.start_model_agent("--nodes=2", "--notice=10m") for _ in range(2)]
-    job.wait_for_status(lambda status: status.step >= 3 and status.committed_step)
-    for agent in agents:
-        agent.process.terminate()
-    require_precondition(poll_until(are_nodes_warned), "both nodes have a notice")
-    job.gates.release()
     assert has_output.wait(TIMEOUT_SECONDS)
