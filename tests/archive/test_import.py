@@ -43,8 +43,9 @@ def source_job(kernel_support, tmp_path_factory):
 @pytest.fixture(autouse=True)
 def store_path(source_job, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    # No other process runs these jobs, so the wait for a silent lease is needless.
+    # These checks take seconds at each start, and no node runs these jobs.
     monkeypatch.setattr("tideover.admin.liveness.wait_for_activity", lambda *_: False)
+    monkeypatch.setattr("tideover.agent.startup.registration.check_software", lambda *_: None)
     shutil.copy(source_job.directory / "model.py", tmp_path)
     shutil.copytree(source_job.store_path / "job", tmp_path / "store" / "source")
     return tmp_path / "store"

@@ -248,6 +248,20 @@ def test_mistakes_are_corrected_without_a_second_import(job):
     assert "importing" not in job.launcher.stderr
 
 
+@pytest.mark.parametrize(
+    "step",
+    [
+        "comm.send(step, 1 - comm.rank)",
+        "comm.Send(state['u'], 0) if comm.rank else comm.Irecv(state['u'], 1)",
+    ],
+    ids=["unreceived", "not waited for"],
+)
+def test_message_between_steps_is_refused(job, step):
+    job.write_program(step=f"{step}; comm.Barrier()", step_count=1)
+    run_job(job, "source", *OPTIONS, "model.py", 0)
+    assert "sent and not received" in run_model(job, *IMPORT).stderr
+
+
 def test_until_that_changes_the_state_is_not_called_twice(job):
     source = """
     import tideover

@@ -30,7 +30,7 @@ from tideover.archive.npz import write_npz
 from tideover.archive.variables import list_variables
 from tideover.errors import ProgramError
 from tideover.job.variables import Variables
-from tideover.state.codec import read_state, restore_state
+from tideover.state.codec import encode_state, read_state, restore_state
 
 BERLIN = zoneinfo.ZoneInfo("Europe/Berlin")
 
@@ -314,15 +314,13 @@ def test_dataset_keeps_zarr_codecs(tmp_path, zarr_format):
 def test_restore_does_not_write_into_constant_with_other_values():
     def create_process(point):
         state = {"point": point}
-        _, _, origins = start_process(lambda: (state, lambda state, step: point))
-        origins.constants.add_record("point", point)
-        return state, origins
+        return state, Variables(state, {})
 
-    state, origins = create_process(Point(1.0, None))
-    identities = origins.constants.describe_identities([state["point"]])
+    state, variables = create_process(Point(1.0, None))
+    encoded = encode_state(state, variables.get_labels())
     for x in (1.0, 2.0):
-        restored, new_origins = create_process(constant := Point(x, None))
-        restore_state(restored, save_state(state, origins), new_origins, identities)
+        restored, variables = create_process(constant := Point(x, None))
+        restore_state(restored, encoded.pack(), variables.collect_origins(), encoded.identities)
         assert restored == state
         assert (restored["point"] is constant) == (x == 1.0)
 

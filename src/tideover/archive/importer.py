@@ -27,6 +27,7 @@ from tideover.filesystem.publication.output_tree import Part
 from tideover.filesystem.settings import IMPORT_DIRECTORY, FileServerSettings
 from tideover.image.records import SavedFile
 from tideover.job import records
+from tideover.mpi.hosting.saved_format import SavedRank
 from tideover.store.base import Store
 
 MAX_LISTED_COUNT = 10
@@ -122,7 +123,7 @@ class CheckpointImport:
 
     def _iterate_ranks(self, group: int) -> Iterator[tuple[int, RankImage]]:
         """Yield each rank that can be imported. The group's files are checked after the last."""
-        start_time_ns, image = 0, None
+        start_time_ns = 0
         for rank in self._source.list_ranks(group):
             image = self._source.open_image(rank)
             image.get_state()
@@ -136,15 +137,22 @@ class CheckpointImport:
                 )
             start_time_ns = max(start_time_ns, record.start_time_ns)
             yield rank, image
+        saved = self._source.read_mpi_state(group)
+        for rank, item in enumerate(saved.ranks, saved.first_rank):
+            if _has_unfinished_message(item):
+                self._refuse(
+                    f"rank {rank} has messages that are sent and not received at the end of the "
+                    "step. Complete them within their step"
+                )
         paths = [
             os.fsdecode(path) or "an unlinked file"
             for path in self._files.list_private_files(group, start_time_ns)
             if not self._is_cache(path)
         ]
-        for path, index in image.image.links if image else ():
-            file = image.image.files[index] if image else None
-            is_candidate = isinstance(file, SavedFile) and stat.S_ISREG(file.mode)
-            times_ns = file.times_ns if isinstance(file, SavedFile) and is_candidate else None
+        for path, index in image.image.links:
+            file = image.image.files[index]
+            is_file = isinstance(file, SavedFile) and stat.S_ISREG(file.mode)
+            times_ns = file.times_ns if isinstance(file, SavedFile) and is_file else None
             if path.startswith(b"/dev/shm/") and times_ns and times_ns[1] > start_time_ns:
                 paths.append(os.fsdecode(path))
         if paths:
@@ -212,6 +220,20 @@ class CheckpointImport:
         ]
         map_in_threads(copy_chunk, digests - {b""})
         return files
+
+
+def _has_unfinished_message(rank: SavedRank) -> bool:
+    """A receive that nothing has matched is not one: set-up posts it again."""
+    engines = [process.engine for process in rank.processes if process.engine]
+    requests = (item for engine in engines for item in engine.requests if item.is_active)
+    return (
+        any(rank.backlogs.values())
+        or any(engine.messages for engine in engines)
+        or any(
+            item.send or item.collective or (item.receive and item.receive.is_complete)
+            for item in requests
+        )
+    )
 
 
 def _format_names(names: list[str]) -> str:

@@ -13,6 +13,7 @@ from tideover.archive.released.jobs import is_released_checkpoint
 from tideover.checkpoint.piece import PieceLabel, PieceReader
 from tideover.errors import ConfigurationError, CorruptDataError, TideoverError
 from tideover.image.records import Image, decode_image
+from tideover.mpi.hosting.saved_format import SavedGroup, decode_group
 from tideover.protocol.records import EXECUTABLE_KEY, Commit, EarlierCommit, JobDescription
 from tideover.store.base import RejectedRequestError, Store
 from tideover.store.checkpoints import CheckpointStore, PieceEntry, compute_bundle_digest
@@ -189,6 +190,11 @@ class CheckpointReader:
             return (self._open_piece(group, index) if index else first_piece).sections["pages"]
 
         return RankImage(image, rank, read_pages)
+
+    def read_mpi_state(self, group: int) -> SavedGroup:
+        """Return the requests and messages of a group of a checkpoint in format 3."""
+        with self._lock:
+            return decode_group(bytes(self._open_group(group)[0].sections["mpi"]))
 
     def _read_group(self, group: int) -> tuple[PieceReader, Image]:
         piece = self._open_piece(group, 0)

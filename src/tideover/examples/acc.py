@@ -2,9 +2,11 @@
 
 import argparse
 
-from veros.setups.acc import ACCSetup
-
 from tideover.veros import run_setup
+
+# isort: split
+# On a machine without an MPI library, Veros can be imported only after the adapter.
+from veros.setups.acc import ACCSetup
 
 SECONDS_PER_DAY = 86400
 

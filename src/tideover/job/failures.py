@@ -40,5 +40,9 @@ def stop_job(message: str) -> None:
     with contextlib.suppress(Exception):
         flush_files()
     path = FAILURE_PATH.format(rank=os.environ.get("TIDEOVER_MPI_RANK"))
-    Path(path).write_text(message, errors="backslashreplace")
-    os._exit(1)
+    try:
+        Path(path).write_text(message, errors="backslashreplace")
+    except OSError:  # The process may have no free descriptor.
+        os.write(2, f"{message}\n".encode(errors="backslashreplace"))
+    finally:
+        os._exit(1)

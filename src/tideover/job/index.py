@@ -15,7 +15,7 @@ from tideover.state.codec import EncodedState, StateOrigins, encode_state
 from tideover.state.encoder import ActiveValueError
 from tideover.state.memory import compute_reach, get_address, pack_block
 
-_COMPARED_BYTES = 1 << 20
+_COMPARED_BYTES = 1 << 18
 
 
 def index_value(
@@ -36,11 +36,15 @@ def index_value(
 def _index_in_copy(value: object, origins: StateOrigins | None) -> IndexedValue:
     """The arrays that the copy creates or changes are not in the image, so they are stored."""
 
+    def is_unchanged(address: int, size: int) -> bool:
+        view = memoryview(buffer)[:size]
+        is_read = os.preadv(memory_descriptor, [view], address) == size
+        return is_read and not compare_memory(buffer, ctypes.c_void_p(address), size)
+
     def is_in_image(start: int, end: int) -> bool:
         try:
             return is_anonymous(start, end) and all(
-                os.pread(memory_descriptor, size := min(_COMPARED_BYTES, end - address), address)
-                == ctypes.string_at(address, size)
+                is_unchanged(address, min(_COMPARED_BYTES, end - address))
                 for address in range(start, end, _COMPARED_BYTES)
             )
         except OSError:
@@ -49,6 +53,7 @@ def _index_in_copy(value: object, origins: StateOrigins | None) -> IndexedValue:
     def encode_index() -> bytes:
         return msgspec.msgpack.encode(_create_index(encode_state(value, origins), is_in_image))
 
+    buffer, compare_memory = ctypes.create_string_buffer(_COMPARED_BYTES), ctypes.CDLL(None).memcmp
     is_anonymous = _create_memory_test()
     try:
         memory_descriptor = os.open("/proc/self/mem", os.O_RDONLY)

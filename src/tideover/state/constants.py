@@ -9,7 +9,6 @@ from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
-import xxhash
 
 from tideover.state import format as form
 
@@ -66,22 +65,8 @@ class Constants:
     def __init__(self, labels: dict[int, int] | None = None) -> None:
         self.records: dict[int, Any] = {}  # By label.
         self.immutables: dict[int, Any] = {}  # By label.
-        self.strings: dict[str, str] = {}
         self.restored_values: dict[int, Any] = {}
         self._labels = {} if labels is None else labels
-
-    def add_record(self, name: str, value: Any) -> None:
-        """Label `value` by `name`, unless it has a label."""
-        self._assign_label(name, value, self.records)
-
-    def add_immutable(self, name: str, value: Any) -> None:
-        """Like `add_record`, for any other immutable value."""
-        self._assign_label(name, value, self.immutables)
-
-    def _assign_label(self, name: str, value: Any, values: dict[int, Any]) -> None:
-        label = xxhash.xxh3_64_intdigest(ascii(name).encode())
-        if id(value) not in self._labels:
-            self._labels[id(value)], values[label] = label, value
 
     def describe_identities(
         self,

@@ -68,8 +68,6 @@ class StateDecoder:
             value = sys.intern(node)
         elif _is_interchangeable(original := self._find_original(index, source), value):
             value = original
-        elif source != 0 and type(node) is str:  # An older piece, or another program's.
-            value = constants.strings.get(node, node)
         if source is not None and source >= 0:
             constants.restored_values[index] = value
         return value
