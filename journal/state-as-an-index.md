@@ -25,7 +25,7 @@ Measured three times each, on 4 cores of a machine with a load of 150. The worst
 | State | Index | Walk of the variables |
 |---|---|---|
 | One array of 1 GiB | 2 ms | 11 ms |
-| The same behind `state_dict()` | STATE_DICT s; 1.9 s with a new `bytes` object for each MiB | 5 ms |
+| The same behind `state_dict()` | 0.43 s; 1.9 s with a new `bytes` object for each MiB | 5 ms |
 | 1 GiB outside the state | 1 ms | 47 ms |
 | A list of a million floats | 0.13 s | 0.04 s |
 | 100,000 dicts of two numbers | 1.0 s | 2.7 s |

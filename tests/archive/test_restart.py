@@ -169,8 +169,12 @@ def test_stencil_is_extended_from_a_kept_checkpoint_of_a_running_job(job):
     arguments = gated.STENCIL_ARGUMENTS
     gated.start_gated(job, 2, 1, "--spares", 0, "--keep", 5, *gated.GATED_STENCIL)
     job.wait_for_step(3)
-    job.run_command("checkpoint")
-    step = json.loads(job.run_command("checkpoints", "--json"))[0]["step"]
+
+    def save_boundary():
+        job.run_command("checkpoint")
+        return json.loads(job.run_command("checkpoints", "--json"))
+
+    step = job.wait_until(save_boundary, "a checkpoint at a boundary")[0]["step"]
     job.wait_for_step(step + 2)
     job.run_command("checkpoint")
     arguments = [*arguments, "--steps", str(step + 15)]
@@ -222,7 +226,7 @@ def test_what_only_an_image_holds_is_refused_by_name(job, setup, message):
             load_checkpoint(job.store_path, "source")
 
 
-def test_mistakes_are_corrected_without_a_second_import(job):
+def test_mistakes_are_named_and_a_killed_job_sees_a_corrected_input(job):
     setup, step = 'rate = int(open("rate.txt").read())', 'state["u"] += rate'
     (job.directory / "rate.txt").write_text("1")
     job.write_program(setup, step, step_count=40)
@@ -233,14 +237,14 @@ def test_mistakes_are_corrected_without_a_second_import(job):
     job.write_program(setup, step, step_count=4)
     assert "step_count is 4, but the checkpoint" in run_model(job, *IMPORT).stderr
     job.write_program('state["extra"] = extra = np.zeros(2)', step_count=40)
-    assert "has no state['extra']" in run_model(job, *IMPORT).stderr
+    assert "has no state['extra']" in run_model(job, *IMPORT, "--fresh").stderr
     (job.directory / "model.py").write_text("import tideover; tideover.init()")
-    assert "but this program has not" in run_model(job, *IMPORT).stderr
+    assert "but this program has not" in run_model(job, *IMPORT, "--fresh").stderr
 
     job.write_program(setup, f"{step}\n{WAIT_FOR_GATE}", step_count=40)
     (job.directory / "rate.txt").write_text("2")
     intervals = ["--checkpoint-interval", "0.3s", "--store-interval", "1h"]
-    job.start_model(*IMPORT, *intervals)
+    job.start_model(*IMPORT, *intervals, "--fresh")
     assert job.wait_for_step(7, "committed_step").store_step == 5
     job.kill_processes()
     (job.directory / "rate.txt").write_text("1")
