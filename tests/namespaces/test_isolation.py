@@ -47,6 +47,7 @@ def test_user_without_privileges_runs_and_freezes_a_rank(kernel_support):
         try:
             driver.enter(user_id=None if os.geteuid() else NOBODY, monotonic_ns=0)
             check_confinement(driver, user_id)
+            assert "Permission denied" in driver.run_shell("mkdir /usr/new 2>&1 || true")
             pid = driver.start("sh", "-c", "echo 1; read line; exit $line")
             assert driver.read_value() == 1
             assert list(driver.freeze_and_thaw()) == [pid]

@@ -15,6 +15,7 @@ from tideover.filesystem.namespace import describe_outside_write
 from tideover.support.libc import (
     PAGE_SIZE,
     Call,
+    call_kernel,
     read_cached_size,
     read_file_identity,
     read_memory,
@@ -105,12 +106,10 @@ def check_write(tid: int, registers: Registers) -> int | RepeatedCall:
 def _has_permission(path: bytes) -> bool:
     """Return whether the job's user could write the host's `path`."""
     try:
-        status = os.stat(path)
-    except OSError:
-        return False
-    is_owner, is_member = status.st_uid == os.geteuid(), status.st_gid in os.getgroups()
-    bit = stat.S_IWGRP if is_member or status.st_gid == os.getegid() else stat.S_IWOTH
-    return not os.geteuid() or is_owner or bool(status.st_mode & bit)
+        call_kernel(Call.ACCESS, path, os.W_OK)
+    except OSError as error:  # The kernel checks the mode before the mount.
+        return error.errno == errno.EROFS
+    return True
 
 
 def _open_through_server(tid: int, registers: Registers, path: bytes) -> RepeatedCall | None:
