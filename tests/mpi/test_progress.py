@@ -33,3 +33,17 @@ def test_standard_send_never_waits_for_its_receive(library, group_size, tmp_path
         MPI_Recv(received, 1 << 24, MPI_INT, 1 - rank, 0, world, MPI_STATUS_IGNORE);
         printf("%d", received[9999999])"""
     assert run_ranks([build_statements(library, tmp_path, statements)], 2, group_size) == ["6", "5"]
+
+
+@use_libraries(MPICH_5)
+def test_window_that_is_never_freed_is_served_in_finalize(library, tmp_path):
+    statements = """int memory = 7; MPI_Win window;
+        MPI_Win_create(&memory, 4, 4, MPI_INFO_NULL, world, &window);
+        for (int index = 0; rank && index < 200; index++, usleep(1000)) {
+            MPI_Win_lock(MPI_LOCK_SHARED, 0, 0, window);
+            MPI_Get(&value, 1, MPI_INT, 0, 0, 1, MPI_INT, window);
+            MPI_Win_unlock(0, window);
+        }
+        printf("%d", value)"""
+    executable = build_statements(library, tmp_path, statements)
+    assert run_ranks([executable], 2, 1, cut_seconds=0.05) == ["0", "7"]

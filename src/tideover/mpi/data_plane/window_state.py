@@ -38,7 +38,7 @@ class WindowState(Structure):
     """A `Target` for each rank follows.
 
     Attributes:
-        communicator_handle: That of the window's own communicator.
+        context: That of the window's own communicator.
         holder_count: The holders of a shared lock of this rank's part, or -1 for an exclusive one.
         has_waiting_writer: An exclusive lock is requested, so no further shared one is granted.
         is_exposed: MPI_Win_post has named `origin_count` origins. `completion_count` have ended.
@@ -46,7 +46,7 @@ class WindowState(Structure):
     """
 
     handle: int
-    communicator_handle: int
+    context: int
     base: int
     holder_count: int
     has_waiting_writer: int

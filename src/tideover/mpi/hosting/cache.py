@@ -138,9 +138,12 @@ class Cache:
         return datatype
 
     def add_window(self, data: bytes) -> None:
-        """`data` is the stored form."""
+        """`data` is the stored form. Its communicator exists, and is retired in MPI_Finalize."""
         window = load_window(data)
-        window.communicator = Communicator(self.find_communicator(window.state.communicator_handle))
+        context = window.state.context
+        window.communicator = next(
+            item for item in reversed(self.communicators) if item.transport.context == context
+        )
         window.byte_type = self.add_retired_datatype(DatatypeDescriptor(1, ((0, 1),)))
         window.byte_type.reference_count += 1
         window.communicator.reference_count += 1
@@ -203,8 +206,6 @@ class Cache:
                 heap.free(value)
 
     def invalidate_all(self) -> None:
-        for handle in list(self.windows):
-            self.remove_window(handle)
         for handle in {*self._keys_by_handle, *self._live_communicators}:
             self.invalidate(handle)
 

@@ -103,7 +103,8 @@ class Stage:
     def add_window(
         self, handle: int, communicator: int, base: int, sizes: Sequence[int], units: Sequence[int]
     ) -> None:
-        self._cache.add_window(encode_window(handle, communicator, base, sizes, units))
+        context = Communicator(self._cache.find_communicator(communicator)).transport.context
+        self._cache.add_window(encode_window(handle, context, base, sizes, units))
 
     def remove_window(self, handle: int) -> None:
         self._cache.remove_window(handle)

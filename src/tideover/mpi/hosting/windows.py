@@ -12,11 +12,11 @@ _STATE_SIZE = get_size(WindowState)
 
 
 def encode_window(
-    handle: int, communicator: int, base: int, sizes: Sequence[int], units: Sequence[int]
+    handle: int, context: int, base: int, sizes: Sequence[int], units: Sequence[int]
 ) -> bytes:
     """Return the stored form of a new window. `sizes` and `units` are those of each rank."""
     state = WindowState.create()
-    state.handle, state.communicator_handle, state.base = handle, communicator, base
+    state.handle, state.context, state.base = handle, context, base
     targets, stride = array("q", bytes(len(sizes) * TARGET_SIZE)), TARGET_SIZE // 8
     targets[0::stride], targets[1::stride] = array("q", sizes), array("q", units)
     return ctypes.string_at(int(state), _STATE_SIZE) + targets.tobytes()
