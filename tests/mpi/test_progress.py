@@ -47,3 +47,18 @@ def test_window_that_is_never_freed_is_served_in_finalize(library, tmp_path):
         printf("%d", value)"""
     executable = build_statements(library, tmp_path, statements)
     assert run_ranks([executable], 2, 1, cut_seconds=0.05) == ["0", "7"]
+
+
+@use_libraries(MPICH_5)
+def test_epoch_does_not_buffer_all_its_accesses(library, tmp_path):
+    """Rank 1 accumulates 512 MiB, and its memory stays below 100 MB."""
+    statements = """static int memory[1 << 18], ones[1 << 18] = {1}; MPI_Win window;
+        MPI_Win_create(memory, sizeof memory, 4, MPI_INFO_NULL, world, &window);
+        MPI_Win_fence(0, window);
+        for (int index = 0; rank && index < 512; index++)
+            MPI_Accumulate(ones, 1 << 18, MPI_INT, 1, 0, 1 << 18, MPI_INT, MPI_SUM, window);
+        MPI_Win_fence(0, window);
+        FILE *status = fopen("/proc/self/status", "r");
+        for (char line[99]; fgets(line, 99, status);) sscanf(line, "VmHWM: %d", &value);
+        printf("%d %d", memory[0], value < 100000)"""
+    assert run_ranks([build_statements(library, tmp_path, statements)], 2) == ["0 1", "512 1"]

@@ -170,18 +170,19 @@ int tideover_call(const char *name, int64_t binding, const int64_t *arguments, i
 }
 
 enum { IDLE_RESULT, ACTIVE_RESULT, NO_WINDOW_RESULT };
-enum { MIN_PAUSE_NANOSECONDS = 15625, MAX_PAUSE_NANOSECONDS = 2000000, NO_WINDOW_NANOSECONDS = 50000000 };
-enum { MAX_SKIPPED_COUNT = 8 };
+enum { MIN_PAUSE_NANOSECONDS = 16000, MAX_PAUSE_NANOSECONDS = 16000000, NO_WINDOW_NANOSECONDS = 50000000 };
+enum { MAX_SKIPPED_COUNT = 3 };
 
 /* Polls while the program computes. A thread that waits in the engine serves the windows itself,
-   but one that only makes short calls does not. */
+   but one that only makes short calls does not. The pause is an eighth of the idle time, so that
+   a rank that sleeps stays far below the CPU share at which its agent takes it for computing. */
 static void *serve_windows(void *unused) {
     for (long pause = MIN_PAUSE_NANOSECONDS, skipped_count = 0;;) {
         nanosleep(&(struct timespec){.tv_nsec = pause}, NULL);
         int result = IDLE_RESULT;
         if (!client.entered_count || ++skipped_count > MAX_SKIPPED_COUNT)
             result = tideover_call("Serve_windows", 0, NULL, 0), skipped_count = 0;
-        if (result == IDLE_RESULT) pause = pause < MAX_PAUSE_NANOSECONDS ? 2 * pause : MAX_PAUSE_NANOSECONDS;
+        if (result == IDLE_RESULT) pause = pause < MAX_PAUSE_NANOSECONDS ? pause + pause / 8 : MAX_PAUSE_NANOSECONDS;
         else pause = result == ACTIVE_RESULT ? MIN_PAUSE_NANOSECONDS : NO_WINDOW_NANOSECONDS;
     }
 }

@@ -84,7 +84,7 @@ from tideover.mpi.data_plane.transfers import (
     start_transfer,
     try_probe,
 )
-from tideover.mpi.data_plane.window_accesses import start_access
+from tideover.mpi.data_plane.window_accesses import is_flushed, start_access
 from tideover.mpi.data_plane.window_epochs import start_synchronization, try_synchronization
 from tideover.native import libc
 from tideover.native.functions import allocate_on_stack, callback, external, fence_memory, native
@@ -299,7 +299,8 @@ def _wait_for_call(plane: Plane, call: Call, route: Route, is_resumed: bool) -> 
     wait, reported_wake_count, action = Wait(allocate_on_stack(_WAIT_SIZE)), -1, RETURN_RESULT
     wait.idle_start_time, wait.is_draining = (
         0,
-        constants.EPOCH_ROUTE <= route.kind <= constants.MATCHED_PROBE_ROUTE,
+        constants.EPOCH_ROUTE <= route.kind <= constants.MATCHED_PROBE_ROUTE
+        or route.kind == constants.ACCESS_ROUTE,
     )
     has_waited = False
     while True:
@@ -336,6 +337,8 @@ def _try_call(plane: Plane, call: Call, route: Route) -> bool:
         return try_probe(plane, call, route)
     if kind == constants.EPOCH_ROUTE:
         return try_synchronization(plane, call, route)
+    if kind == constants.ACCESS_ROUTE and not call.request:
+        return is_flushed(plane, call, route)
     if kind == constants.GET_STATUS_ROUTE:
         return try_get_status(plane, call)
     if kind == constants.WAIT_ROUTE:

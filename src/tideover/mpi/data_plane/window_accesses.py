@@ -4,12 +4,12 @@ from tideover.mpi.data_plane import constants
 from tideover.mpi.data_plane import window_state as states
 from tideover.mpi.data_plane.buffers import copy_items, find_buffer_datatype, is_contiguous
 from tideover.mpi.data_plane.cache import find_datatype, find_reduction, find_value, set_error
-from tideover.mpi.data_plane.client import Call
+from tideover.mpi.data_plane.client import WAIT_STAGE, Call
 from tideover.mpi.data_plane.requests import abandon_request, create_request, set_buffer
 from tideover.mpi.data_plane.state import Datatype, Plane, Request, Route
 from tideover.mpi.data_plane.transfers import begin_transfer
 from tideover.mpi.data_plane.window_state import MESSAGE_SIZE, Window, get_target
-from tideover.mpi.data_plane.window_targets import create_message, send_message
+from tideover.mpi.data_plane.window_targets import create_message, flush_target, send_message
 from tideover.native.functions import allocate_on_stack, clear_bytes, copy_bytes, native
 from tideover.native.structures import Inline, Structure, get_size
 from tideover.transport.messages import PROC_NULL, TAG_UPPER_BOUND
@@ -36,6 +36,8 @@ class _Access(Structure):
 
 
 _ACCESS_SIZE = get_size(_Access)
+# An access waits for a flush after this many bytes, which bounds the copies on both ranks.
+_MAX_UNFLUSHED_SIZE = 4 << 20
 
 
 @native
@@ -155,7 +157,7 @@ def _send_access(plane: Plane, window: Window, access: _Access) -> Request:
     if access.comparand:
         copy_bytes(table + table_size + origin.size, access.comparand, origin.size)
     target, state = get_target(window, access.rank), window.state
-    target.has_accesses = 1
+    target.unflushed_size += MESSAGE_SIZE + table_size + message.size
     if result.datatype:
         target.has_reads = 1
         message.reply_tag = state.reply_count = state.reply_count + 1 & TAG_UPPER_BOUND
@@ -171,11 +173,23 @@ def _send_access(plane: Plane, window: Window, access: _Access) -> Request:
 
 
 @native
+def _find_call_window(plane: Plane, call: Call, route: Route) -> Window:
+    return find_window(plane, call.arguments[call.argument_count - 1 - route.is_immediate])
+
+
+@native
+def is_flushed(plane: Plane, call: Call, route: Route) -> bool:
+    """Return whether the rank `Call.completed_count` has confirmed the flush of `start_access`."""
+    window = _find_call_window(plane, call, route)
+    return not window or not get_target(window, call.completed_count).flush_count
+
+
+@native
 def start_access(plane: Plane, call: Call, route: Route) -> Request:
     """Return a request if the routine has one. A handler's access is blocking, in any epoch."""
     access, is_nested = _Access(allocate_on_stack(_ACCESS_SIZE)), call.key < 0
     clear_bytes(access, _ACCESS_SIZE)
-    window = find_window(plane, call.arguments[call.argument_count - 1 - route.is_immediate])
+    window = _find_call_window(plane, call, route)
     if window:
         _parse_access(plane, call, route.variant, access)
     if check_target_rank(plane, window, access.rank):
@@ -195,6 +209,9 @@ def start_access(plane: Plane, call: Call, route: Route) -> Request:
             abandon_request(plane, request)
             access.origin.size, access.target.size, result.count = 0, 0, 0
             request = _send_access(plane, window, access)
+        if get_target(window, access.rank).unflushed_size > _MAX_UNFLUSHED_SIZE and not is_nested:
+            flush_target(plane, window, access.rank, states.FLUSH_MESSAGE)
+            call.stage, call.completed_count = WAIT_STAGE, access.rank
     if route.is_immediate or is_nested:
         return request
     abandon_request(plane, request)

@@ -17,7 +17,7 @@ from tideover.mpi.data_plane.requests import (
 from tideover.mpi.data_plane.state import Plane, Route
 from tideover.mpi.data_plane.window_accesses import check_target_rank, find_window
 from tideover.mpi.data_plane.window_state import Window, get_target
-from tideover.mpi.data_plane.window_targets import send_notification
+from tideover.mpi.data_plane.window_targets import flush_target, send_notification
 from tideover.native.functions import fence_memory, native
 from tideover.native.structures import Int32Array
 
@@ -32,14 +32,6 @@ def _find_call_window(plane: Plane, call: Call, route: Route) -> Window:
 def _get_rank(call: Call, route: Route) -> int:
     """Return the target of MPI_Win_lock, MPI_Win_unlock or a flush of one rank."""
     return call.arguments[1 if route.variant == constants.LOCK else 0]
-
-
-@native
-def _flush_target(plane: Plane, window: Window, rank: int, kind: int) -> None:
-    target = get_target(window, rank)
-    target.flush_count += 1
-    target.has_accesses = target.has_reads = 0
-    send_notification(plane, window, kind, rank)
 
 
 @native
@@ -63,11 +55,11 @@ def _synchronize_target(plane: Plane, call: Call, route: Route, window: Window, 
     if variant == constants.LOCK:
         _lock_target(plane, call, route, window, rank)
     elif variant == constants.UNLOCK and target.access == states.LOCKED:
-        _flush_target(plane, window, rank, states.UNLOCK_MESSAGE)
-    elif target.has_reads if is_local else target.has_accesses:
-        _flush_target(plane, window, rank, states.FLUSH_MESSAGE)
+        flush_target(plane, window, rank, states.UNLOCK_MESSAGE)
+    elif target.has_reads if is_local else target.unflushed_size:
+        flush_target(plane, window, rank, states.FLUSH_MESSAGE)
     if variant == constants.END_ACCESS and target.access == states.STARTED:
-        target.access, target.has_accesses = states.NO_ACCESS, 0
+        target.access, target.unflushed_size = states.NO_ACCESS, 0
         send_notification(plane, window, states.COMPLETION_MESSAGE, rank)
     elif variant == constants.UNLOCK:
         target.access = states.NO_ACCESS

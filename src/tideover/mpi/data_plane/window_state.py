@@ -22,7 +22,7 @@ class Target(Structure):
         size: The bytes of the rank's part, or `UNBOUNDED`. `unit` is its displacement unit.
         post_count: Its calls of MPI_Win_post that no MPI_Win_start has matched.
         flush_count: The flushes and unlocks that it has not confirmed.
-        has_accesses: An access has followed the last flush. One of those `has_reads`.
+        unflushed_size: The bytes of the accesses since the last flush. One of those `has_reads`.
     """
 
     size: int
@@ -30,7 +30,7 @@ class Target(Structure):
     access: int
     post_count: int
     flush_count: int
-    has_accesses: int
+    unflushed_size: int
     has_reads: int
 
 

@@ -61,6 +61,15 @@ def send_notification(plane: Plane, window: Window, kind: int, rank: int) -> Non
 
 
 @native
+def flush_target(plane: Plane, window: Window, rank: int, kind: int) -> None:
+    """`kind` is `FLUSH_MESSAGE` or `UNLOCK_MESSAGE`."""
+    target = get_target(window, rank)
+    target.flush_count += 1
+    target.unflushed_size = target.has_reads = 0
+    send_notification(plane, window, kind, rank)
+
+
+@native
 def _decode_datatype(message: Message, datatype: Datatype) -> int:
     """Return the address of the message's data."""
     datatype.size, datatype.extent = message.item_size, message.extent
