@@ -39,6 +39,9 @@ that the release allowed, and `migrate --finish` then needs that checkpoint.
   runtime, and a label that counts an object's referents sends the job to the pinned commit.
 - *A model with restart files can share one directory.* A hook edits each rank's own copy of a namelist, and need not be idempotent.
   Each rank keeps its directory, and the publication merges them.
+- *Set-up's work has ended when step 0 has.* In a comparison of 35 programs of the corpus with the release's own resume, one had a
+  thread of set-up that appended to a file after the load (measured). The load now waits until every other thread and child waits
+  without a timeout, and stops by name otherwise.
 - *The stencil example keeps everything in `state`.* Its pieces hold the halo buffers as outside variables. The examples write
   those before they read them, so they are the one exception to the decision by the piece.
 
@@ -46,3 +49,7 @@ that the release allowed, and `migrate --finish` then needs that checkpoint.
 
 A `bf84b0a` piece has no variables. The walk after the load sees a variable that changes again, but not native state, or a change that
 occurred only before the checkpoint. That release's own resume has the same gap.
+
+A piece also lacks what its release could not save, such as a variable of the C library. The release found that by a rehearsal within
+the job's first seconds, and failed the job for good; such a job is not converted. One that was stopped before its first rehearsal is
+converted and goes on with wrong bits, where the release's resume would stop (measured, for one such program).

@@ -27,12 +27,18 @@ def test_same_command_resumes_job_with_only_state(released, release):
         assert lines.count("set-up of rank 0") == lines.count("last step of rank 0") == 1
 
 
-def test_setup_draws_the_unseeded_numbers_of_the_release(released):
-    released.select("6543837", "python_model.py", "unseeded")
+def test_setup_is_repeated_exactly_through_faults(released):
+    """It draws the release's unseeded numbers, and its thread does not append a second time."""
+    released.select("c9594b4c", "python_model.py", "unseeded", "background", "setup_gate")
     released.stop_release()
     expected = released.finish_copy()
     released.resume()
+    released.advance_to_gate(0)
+    released.commit()
+    released.kill(3)
+    released.stop_and_resume()
     released.assert_finishes(expected)
+    assert "set-up" not in released.stdout
 
 
 @pytest.mark.parametrize("release", RELEASES[1:])

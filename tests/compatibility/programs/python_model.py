@@ -1,7 +1,7 @@
 """`python_model.py FEATURE...`: a program for every release.
 
 From step 12 on, a step prints "gate" and is slow while the file `~/gate` exists. After an upgrade
-the program waits at four numbered gates.
+the program waits at four numbered gates, of which the first may be in set-up.
 """
 
 import ctypes
@@ -11,6 +11,7 @@ import sys
 import tempfile
 import time
 import types
+from concurrent.futures import ThreadPoolExecutor
 
 import gate
 import numpy as np
@@ -50,8 +51,18 @@ if "temporary" in features:
     scratch_path = os.path.join(tempfile.mkdtemp(), "scratch")
 if "reader" in features:
     reader = open("input.txt")  # noqa: SIM115
+if "background" in features:
+    background_log = open(directory / f"background_{rank}.txt", "a", 1)  # noqa: SIM115
+    executor = ThreadPoolExecutor(1)
+    executor.submit(lambda: (time.sleep(2), print("background", file=background_log)))
 if "native" in features:
     library = ctypes.CDLL(os.path.abspath("libcounter.so"))
+
+
+def pass_gate(index):
+    if os.path.exists("/tideover/output"):
+        while not comm.bcast(rank == 0 and gate.is_open(index)):
+            time.sleep(0.05)
 
 
 def advance(state, step):
@@ -59,9 +70,8 @@ def advance(state, step):
     if step >= 12 and os.path.exists(os.path.expanduser("~/gate")):
         print("gate", flush=True)
         time.sleep(0.3)
-    if step in GATE_STEPS and os.path.exists("/tideover/output"):
-        while not comm.bcast(rank == 0 and gate.is_open(GATE_STEPS.index(step))):
-            time.sleep(0.05)
+    if step in GATE_STEPS:
+        pass_gate(GATE_STEPS.index(step))
     if weights is None:
         weights = np.random.random(4)
     field += weights * state["generator"].random(4) + forcing * np.random.random() + random.random()
@@ -96,6 +106,8 @@ def advance(state, step):
         field += library.count()
 
 
+if "setup_gate" in features:
+    pass_gate(0)
 job.run(advance, state, STEP_COUNT)
 if "temporary" in features:
     with open(scratch_path) as file:

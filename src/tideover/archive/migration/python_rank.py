@@ -20,6 +20,7 @@ import msgspec
 import numpy as np
 import xxhash
 
+from tideover.archive.migration.background_work import wait_for_background_work
 from tideover.archive.migration.generators import (
     ReleasedSeeds,
     has_native_states,
@@ -186,6 +187,7 @@ class _ReleasedImport(Import):
                 record_origins(state, self._origins)
             until(state)
         resumption.seeds.stop()
+        wait_for_background_work()
         resumption.output.end()
         if loader:
             loader.finish_first_step(advance, state)
