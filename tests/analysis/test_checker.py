@@ -143,18 +143,6 @@ def test_command_names_a_missing_job(tmp_path):
     assert "Traceback" not in result.stderr
 
 
-@pytest.mark.parametrize("changes", [{"step": 1}, {"checkpoint_id": "9-9-9"}, {"group": 2}])
-def test_live_switch_needs_a_synchronization_at_the_hold_of_its_primary(changes):
-    faults = (Fault(6, "reclaim", "node-1", 12),)
-    world = run_scenario(Scenario(faults=faults, settings={"takeover_method": "live"}))
-    entries = [
-        replace(entry, **changes) if isinstance(entry, history.Synchronized) else entry
-        for entry in world.entries
-    ]
-    violations = check_history(world.store.records, entries)[1].violations
-    assert any("switched to" in violation for violation in violations)
-
-
 def list_findings(verdicts):
     return [(item.examined, sorted(item.violations), sorted(item.doubts)) for item in verdicts]
 

@@ -93,12 +93,6 @@ def test_warned_reclaim_is_a_takeover():
     assert summary.lost_seconds.takeovers > 0 == summary.lost_seconds.recomputation
 
 
-def test_hold_of_the_rehearsal_counts_under_checkpoints():
-    summary, baseline = summarize_faults(), summarize_faults(spare_count=0)
-    assert (summary.interruptions, summary.lost_seconds.takeovers) == ((), 0)
-    assert summary.lost_seconds.checkpoints > baseline.lost_seconds.checkpoints
-
-
 def test_sudden_loss_is_a_rollback():
     summary = summarize_faults(Fault(5.9, "kill", "node-1"))
     assert (summary.takeover_count, summary.rollback_count, summary.relaunch_count) == (0, 1, 0)

@@ -6,6 +6,7 @@ from tideover.protocol import events, instructions
 from tideover.protocol.coordinator.coordinator import Coordinator
 from tideover.protocol.messages import (
     CaptureSummary,
+    CutReport,
     Delegation,
     Directive,
     Hello,
@@ -16,6 +17,7 @@ from tideover.protocol.messages import (
     Plan,
     PlanHeader,
     PlanUpdate,
+    Position,
     Progress,
     Report,
     Route,
@@ -29,7 +31,7 @@ GENERATION = (1, 0, 2)
 HEADER = PlanHeader((1, 0, 9), GENERATION, "running", LAUNCH_ID, LAUNCH_ID)
 HOST_IDS = tuple(f"node-{group}" for group in range(GROUP_COUNT))
 ROUTES = tuple(Route(f"1-0-{3 + group}", host, host) for group, host in enumerate(HOST_IDS))
-MEASUREMENTS = Measurements(0.1, 1.0, 0.01, 1.0, free_memory_bytes=10**9)
+MEASUREMENTS = Measurements(0.1, 0.01, 1.0, free_memory_bytes=10**9)
 DIGEST = "digest"
 ROUND_SECONDS = 0.1
 
@@ -46,8 +48,8 @@ def create_commit(checkpoint_id=COMMIT_ID, step=COMMITTED_STEP, level="memory"):
     )
 
 
-def create_summary(checkpoint_id, step, is_final=False):
-    return CaptureSummary(checkpoint_id, step, is_final, 0, 1000, 0.01)
+def create_summary(checkpoint_id, step):
+    return CaptureSummary(checkpoint_id, step, 1000, 0.01)
 
 
 def create_running_state(group):
@@ -55,7 +57,7 @@ def create_running_state(group):
     instance = InstanceReport(
         ROUTES[group].instance_id, group, LAUNCH_ID, "running", GENERATION, is_routed=True
     )
-    keys = [(item, held) for item in (LAUNCH_ID, COMMIT_ID) for held in (group, group ^ 1)]
+    keys = [(COMMIT_ID, held) for held in (group, group ^ 1)]
     return NodeState(HEADER, (instance,), tuple((key, DIGEST) for key in keys))
 
 
@@ -111,7 +113,7 @@ class ScriptedJob:
         """Change the report of the node's last ordered instance."""
         order = self.directives[node_id].instances[-1]
         instances = {item.instance_id: item for item in self.states[node_id].instances}
-        new_instance = InstanceReport(order.instance_id, order.group, LAUNCH_ID, "pending")
+        new_instance = InstanceReport(order.instance_id, order.group, LAUNCH_ID, "starting")
         instance = replace(instances.get(order.instance_id, new_instance), **changes)
         self.report(node_id, instances=tuple((instances | {order.instance_id: instance}).values()))
 
@@ -122,26 +124,35 @@ class ScriptedJob:
         self.deadlines[node_id] = self.now + notice_seconds
         self.report(node_id, notice_seconds=notice_seconds)
 
-    def report_step(self, node_id, step, is_busy=False):
+    def report_step(self, node_id, step, is_awaited=False):
         self.progress[node_id] = tuple(
-            Progress(item.instance_id, step, (item.group,) if is_busy else ())
+            Progress(item.instance_id, step, is_awaited=is_awaited)
             for item in self.states[node_id].instances
         )
 
-    def capture_cut(self, step, is_final=False):
-        """Have every host answer the current cut with a limit, then with its capture."""
+    def capture_cut(self, step):
+        """Have every routed instance answer each phase of the current cut."""
+        cut_id, position = self.directives["node-0"].cut.cut_id, Position(step, (step,), False)
+        for report in (
+            CutReport(cut_id, step),
+            CutReport(cut_id, step, has_arrived=True),
+            CutReport(cut_id, step, has_arrived=True, position=position),
+        ):
+            self.report_routed_instances(cut=report)
+            self.run_round()
         cut = self.directives["node-0"].cut
-        for host in HOST_IDS:
-            self.report_instance(host, limit=(cut.checkpoint_id, step))
-        self.run_round()
-        summary = create_summary(cut.checkpoint_id, step, is_final)
-        for group, host in enumerate(HOST_IDS):
-            self.report_instance(host, capture=summary)
-            if cut.is_hold:
-                self.report_instance(host, phase="held", position=cut.checkpoint_id)
-            self.report_bundle(host, (cut.checkpoint_id, group))
+        self.report_routed_instances(capture=create_summary(cut.checkpoint_id, step))
+        if cut.is_hold:
+            self.report_routed_instances(phase="held", position=cut.checkpoint_id)
+        for group, route in enumerate(self.plan.routes):
+            self.report_bundle(route.node_id, (cut.checkpoint_id, group))
         self.run_round()
         return cut.checkpoint_id
+
+    def report_routed_instances(self, **changes):
+        for node_id in {route.node_id for route in self.plan.routes}:
+            instances = (replace(item, **changes) for item in self.states[node_id].instances)
+            self.report(node_id, instances=tuple(instances))
 
     def finish_fetches(self):
         for node_id in self.states:

@@ -13,10 +13,9 @@ from tests.protocol.scripted_job import (
     ROUTES,
     ScriptedJob,
     create_commit,
-    create_summary,
 )
 from tideover.protocol import history, instructions
-from tideover.protocol.messages import Failure, LinkFailure, ShadowReport
+from tideover.protocol.messages import Failure, LinkFailure
 from tideover.protocol.records import Record
 
 CRASH = Failure("crash", "killed by signal 9")
@@ -53,73 +52,24 @@ def test_instance_that_returns_from_a_partition_becomes_a_ready_standby(has_curr
     instance = replace(stale_state.instances[0], generation=generation)
     job.join("node-3", replace(stale_state, instances=(instance,)))
     job.run_round()
-    cut = job.directives["node-0"].cut
-    assert cut is not None and cut.is_hold
-
-    summary = create_summary(cut.checkpoint_id, 20)
-    for changes in ({"limit": (cut.checkpoint_id, 20)}, {"capture": summary}):
-        for host in HOST_IDS[:3]:
-            instances = [replace(item, **changes) for item in job.states[host].instances]
-            job.report(host, instances=tuple(instances))
-        for group, route in enumerate(job.plan.routes) if "capture" in changes else ():
-            job.report_bundle(route.node_id, (cut.checkpoint_id, group))
-        job.run_round()
-    assert (cut.checkpoint_id, 3) in [order.key for order in job.directives["node-3"].fetches]
-
-
-def test_shadow_that_synchronizes_in_the_round_of_the_final_commit_gets_a_plain_order():
-    job = ScriptedJob(takeover_method="live")
-    job.join("spare")
-    job.report_notice("node-3", 120)
-    job.run_round()
-    job.report_instance("spare", phase="held", position=LAUNCH_ID)
-    job.run_round()
-    shadow_id = job.directives["spare"].instances[0].shadow_id
-    job.report_instance("node-0", end_step=20)
-    job.run_round()
-    job.capture_cut(20, is_final=True)
-    job.finish_fetches()
-    job.finish_fetches()
-    job.report_instance("spare", position=None, shadow=ShadowReport(shadow_id, "ready"))
-    job.run_round()
-    hold_id = job.capture_cut(20, is_final=True)
-
-    assert job.confirm_append().newest_commit.is_final
-    job.report_instance("spare", shadow=ShadowReport(shadow_id, "ready", hold_id))
-    job.run_round()
-
-    directive = job.directives["spare"]
-    assert job.plan.routes[3].node_id == "spare" and directive.may_return
-    assert [(item.position, item.shadow_id) for item in directive.instances] == [(hold_id, None)]
-
-
-def test_stalled_shadow_falls_back_to_a_copy_long_before_a_distant_deadline():
-    job = ScriptedJob(takeover_method="live")
-    job.join("spare")
-    job.report_notice("node-3", 3600)
-    job.run_round()
-    job.report_instance("spare", phase="held", position=LAUNCH_ID)
-    job.run_rounds(10)
-    assert job.directives["spare"].instances[0].shadow_id is not None
-    job.run_rounds(20)
-    assert job.directives["spare"].instances[0].shadow_id is None
+    hold_id = job.capture_cut(20)
     assert job.directives["node-0"].cut.is_hold
+    assert (hold_id, 3) in [order.key for order in job.directives["node-3"].fetches]
 
 
-def test_live_takeover_continues_across_a_delegation():
-    job = ScriptedJob(takeover_method="live")
+def test_takeover_continues_across_a_delegation():
+    job = ScriptedJob()
     job.join("spare")
     job.report_notice("node-3", 120)
     job.run_round()
     job.report_instance("spare", phase="held", position=LAUNCH_ID)
     job.run_round()
     (order,) = job.directives["spare"].instances
-    job.report_instance("spare", position=None, shadow=ShadowReport(order.shadow_id))
     job.report_notice("node-0", 600)
     job.run_round()
 
-    successor = ScriptedJob(job.states, job.get_delegation(), job.deadlines, takeover_method="live")
-    assert order.shadow_id is not None
+    successor = ScriptedJob(job.states, job.get_delegation(), job.deadlines)
+    assert successor.directives["node-0"].cut == job.directives["node-0"].cut is not None
     assert successor.directives["spare"].instances == (order,)
 
 
@@ -130,7 +80,7 @@ def test_spare_prepares_for_a_suspected_node_and_replaces_it_at_the_timeout():
     job.run_rounds(2.6)
     (order,) = job.directives["spare"].instances
     sources = {item.key: item.sources[0].node_id for item in job.directives["spare"].fetches}
-    assert sources == {(LAUNCH_ID, 3): "node-2", (COMMIT_ID, 3): "node-2"}
+    assert sources == {(COMMIT_ID, 3): "node-2"}
 
     job.report_instance("spare", phase="held", position=LAUNCH_ID)
     job.run_rounds(1)
@@ -144,25 +94,12 @@ def test_suspected_node_that_reports_again_keeps_its_ranks_although_its_standby_
     job.join("spare")
     state = job.states.pop("node-3")
     job.run_rounds(2.6)
-    job.report_instance("spare", phase="failed", failure=Failure("mismatch", "another call"))
+    job.report_instance("spare", phase="failed", failure=CRASH)
     job.run_round()
     job.states["node-3"] = state
     job.run_rounds(10)
     assert not job.directives["spare"].instances and job.directives["node-0"].cut is None
     assert job.plan.header.generation == GENERATION
-
-
-def test_standby_whose_bootstrap_log_is_lost_leads_to_a_hold_for_a_relaunch():
-    job = ScriptedJob()
-    job.join("spare")
-    job.report_notice("node-3", 3600)
-    job.run_round()
-    job.report_instance("spare", phase="pending")
-    for host in ("node-2", "node-3"):
-        bundles = [item for item in job.states[host].bundles if item[0] != (LAUNCH_ID, 3)]
-        job.report(host, bundles=tuple(bundles))
-    job.run_round()
-    assert not job.directives["spare"].instances and job.directives["node-0"].cut.is_hold
 
 
 def test_finished_flush_keeps_a_newer_commit_of_the_same_step():
@@ -290,18 +227,18 @@ def test_replacements_that_keep_crashing_fail_the_job():
 
 
 @pytest.mark.parametrize("is_standby", [False, True])
-def test_replacement_that_does_not_finish_its_setup_moves_to_an_idle_node(is_standby):
-    job = ScriptedJob()
+def test_replacement_that_does_not_finish_its_load_moves_to_an_idle_node(is_standby):
+    job = ScriptedJob(step_timeout_seconds=5.0)
     job.join("stuck")
     job.report_notice("node-3", 120) if is_standby else job.kill("node-3")
     job.run_round()
-    job.report_instance("stuck", phase="starting")
-    job.report_step("stuck", 0, is_busy=True)
-    job.run_rounds(30)
-    assert job.directives["stuck"].instances  # No other node could take the group.
-
+    job.report_instance("stuck", phase="loading")
+    job.report_step("stuck", 0, is_awaited=True)
     job.join("healthy")
-    job.run_rounds(0.2)
+    job.run_rounds(29)
+    assert job.directives["stuck"].instances
+
+    job.run_rounds(1.5)
     assert [order.group for order in job.directives["healthy"].instances] == [3]
     assert job.directives["stuck"].is_dismissed
 
@@ -327,11 +264,11 @@ def test_checkpoint_request_waits_until_survivors_report_their_interrupted_step(
     assert job.coordinator.request_save(None, 0).required_step == 35
 
 
-def test_checkpoint_request_includes_the_steps_of_ranks_that_a_relaunch_ends():
+def test_checkpoint_request_includes_the_steps_of_ranks_that_a_crash_ends():
     job = ScriptedJob()
     for host in HOST_IDS:
         job.report_step(host, COMMITTED_STEP + 7)
-    job.report_instance("node-1", phase="failed", failure=Failure("mismatch", "another call"))
+    job.report_instance("node-1", phase="failed", failure=CRASH)
     job.run_round()
     assert job.coordinator.request_save(None, 0).required_step == COMMITTED_STEP + 7
 

@@ -38,7 +38,7 @@ class Invariants:
         self._steps = {}
         self._published = set()
         self._committed_ids = set()
-        self._images = defaultdict(dict)
+        self.images = defaultdict(dict)
 
     def note_node_faults(self, node_count):
         """Only the faults of most nodes, repeated ones, or one before any commit fail the job."""
@@ -139,7 +139,7 @@ class Invariants:
 
     def check_resume(self, instance, generation):
         require(instance.position, f"P2: {instance.id} resumes with the state of no checkpoint")
-        images = self._images.get(instance.position)
+        images = self.images.get(instance.position)
         require(
             not images or len(images) == len(self._groups) or instance.generation == generation,
             f"P2: {instance.id} starts from {instance.position}, which a group has not captured",
@@ -160,7 +160,7 @@ class Invariants:
         )
 
     def check_capture(self, bundle):
-        self._images[bundle.checkpoint_id][bundle.group] = bundle.image
+        self.images[bundle.checkpoint_id][bundle.group] = bundle.image
 
     def check_risk(self, instance):
         """The instance's computing time since a commit fits the bound."""
@@ -249,7 +249,7 @@ class Invariants:
 
     def _check_cut(self, checkpoint_id):
         """Each group has received exactly what the others have sent to it. Return the images."""
-        images = self._images[checkpoint_id]
+        images = self.images[checkpoint_id]
         require(
             len(images) == len(self._groups), f"P1: not all groups have captured {checkpoint_id}"
         )
@@ -266,7 +266,7 @@ class Invariants:
     def _check_succession(self, previous, newest):
         """No group of the newest commit is behind the commit that it supersedes."""
         for group in self._groups:
-            old, new = (self._images[item.checkpoint_id][group] for item in (previous, newest))
+            old, new = (self.images[item.checkpoint_id][group] for item in (previous, newest))
             require(
                 new.iteration >= old.iteration,
                 f"P2: {newest.checkpoint_id} supersedes {previous.checkpoint_id}, which is later",

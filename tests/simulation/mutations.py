@@ -3,19 +3,21 @@
 from msgspec.structs import replace
 
 from tests.simulation.ranks import Instance
-from tideover.protocol import agent
+from tideover.protocol import agent, instructions, records
 from tideover.protocol.cache import CacheState
 from tideover.protocol.coordinator import redundancy
 from tideover.protocol.coordinator.checkpoint import Checkpoints
-from tideover.protocol.coordinator.cut_schedule import CutSchedule
+from tideover.protocol.coordinator.coordinator import Coordinator
+from tideover.protocol.coordinator.cut import CutState
 from tideover.protocol.coordinator.first_copies import FirstCopies, Priority
+from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.recovery import Recovery
 from tideover.protocol.coordinator.restore_point import RestorePoint
 from tideover.protocol.coordinator.retention import Retention
 from tideover.protocol.coordinator.transfers import Transfers
 from tideover.protocol.identifiers import parse_epoch
 from tideover.protocol.instance import InstanceState
-from tideover.protocol.records import Record
+from tideover.protocol.records import Commit, Record
 from tideover.protocol.risk import RiskClock
 
 
@@ -49,9 +51,7 @@ def skip_epoch_check(monkeypatch):
         reconcile(self, order, plan, directive, ballot)
 
     def resume_in_any_phase(instance, generation):
-        if instance.phase != "held":
-            instance._interruption_count += 1
-            instance.phase = "held"
+        instance.is_held = True
         resume(instance, generation)
 
     monkeypatch.setattr(InstanceState, "reconcile", reconcile_without_check)
@@ -63,11 +63,10 @@ def accept_piece_of_another_step(monkeypatch):
     load = InstanceState._load
 
     def load_oldest(self, order):
-        launch_id = self.report.launch_id
         cached_ids = [
             checkpoint_id
             for (checkpoint_id, group), digest in self._cache.digests.items()
-            if digest and group == self._group and checkpoint_id != launch_id
+            if digest and group == self._group
         ]
         if cached_ids and order.position:
             phase = self.report.phase
@@ -123,14 +122,15 @@ def publish_before_commit(monkeypatch):
 
 def relaunch_on_notice(monkeypatch):
     """Restart all ranks in place of a takeover."""
-    schedule = CutSchedule.schedule_cut
+    move_ranks = Coordinator._move_ranks
 
     def schedule_relaunch(self):
-        if self._takeovers.by_group:
-            self._takeovers.relaunch_reason = "injected"
-        schedule(self)
+        if self._takeovers.by_group and self._checkpoints.get_captured_hold():
+            self._recovery.relaunch("injected")
+        else:
+            move_ranks(self)
 
-    monkeypatch.setattr(CutSchedule, "schedule_cut", schedule_relaunch)
+    monkeypatch.setattr(Coordinator, "_move_ranks", schedule_relaunch)
 
 
 def never_checkpoint_again(monkeypatch):
@@ -141,7 +141,7 @@ def never_checkpoint_again(monkeypatch):
 
 def never_pause(monkeypatch):
     """Let the ranks run on while no commit follows."""
-    monkeypatch.setattr(agent, "compute_max_risk", lambda *arguments: 1e9)
+    monkeypatch.setattr(agent, "PAUSE_SHARE", 1e9)
 
 
 def forget_risk_in_takeover(monkeypatch):
@@ -158,19 +158,6 @@ def count_capture_as_commit(monkeypatch):
         self.note_commit(checkpoint_id)
 
     monkeypatch.setattr(RiskClock, "note_capture", note_as_commit)
-
-
-def switch_on_stale_synchronization(monkeypatch):
-    """Let a synchronisation at an earlier hold pass for one at the current hold."""
-    follow_shadow_order = InstanceState._follow_shadow_order
-
-    def follow_without_check(self, order, plan):
-        shadow = self.report.shadow
-        if shadow and shadow.checkpoint_id and order.position:
-            self._update(shadow=replace(shadow, checkpoint_id=order.position))
-        follow_shadow_order(self, order, plan)
-
-    monkeypatch.setattr(InstanceState, "_follow_shadow_order", follow_without_check)
 
 
 def share_links_of_first_copies(monkeypatch):
@@ -199,3 +186,59 @@ def send_from_one_holder(monkeypatch):
 
 def upload_beside_first_copy(monkeypatch):
     monkeypatch.setattr(Transfers, "_withdraw_uploads", lambda self, copy: None)
+
+
+def save_before_drain(monkeypatch):
+    monkeypatch.setattr(CutState, "is_drained", property(lambda self: bool(self.positions)))
+
+
+def thaw_after_own_capture(monkeypatch):
+    """Let a group go on before the others have saved."""
+    finish_capture = InstanceState._finish_capture
+
+    def finish_and_thaw(self, summary):
+        finish_capture(self, summary)
+        if self.report.phase == "running":
+            self._output.append(instructions.EndCut(self._id, is_held=False))
+
+    monkeypatch.setattr(InstanceState, "_finish_capture", finish_and_thaw)
+
+
+def save_before_all_are_frozen(monkeypatch):
+    """Let the first frozen group stand for all."""
+    collect_reports = CutState.collect_reports
+
+    def collect_first_position(self, instances, now):
+        collect_reports(self, instances, now)
+        cuts = [item.cut for item in instances if item and item.cut and item.cut.position]
+        if self.phase == "freeze" and cuts and cuts[0].cut_id == self.cut_id:
+            self.positions = (replace(cuts[0].position, byte_balance=0),)
+
+    monkeypatch.setattr(CutState, "collect_reports", collect_first_position)
+
+
+def label_every_cut_as_boundary(monkeypatch):
+    monkeypatch.setattr(CutState, "list_boundary_words", lambda self: [1])
+
+
+def order_commits_by_step(monkeypatch):
+    """Of two commits of one step, let the one in the store be the newer."""
+    monkeypatch.setattr(Commit, "order", property(lambda self: (self.step, self.level, ())))
+
+
+def retire_newest_boundary(monkeypatch):
+    with_commit = Record.with_commit
+
+    def with_two_store_commits(self, *arguments):
+        record = with_commit(self, *arguments)
+        count = records.STORE_COMMIT_COUNT + (record.newest_commit.level == "memory")
+        return replace(record, commits=record.commits[:count])
+
+    monkeypatch.setattr(Record, "with_commit", with_two_store_commits)
+
+
+def return_before_flush(monkeypatch):
+    def has_returned(self):
+        return any(commit.stage in ("return", "epilogue") for commit in self.tail.commits)
+
+    monkeypatch.setattr(Log, "may_return", has_returned)

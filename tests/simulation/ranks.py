@@ -67,7 +67,8 @@ class Instance:
         match order:
             case instructions.SetLimit():
                 is_at_boundary = self.is_held and self.image.point in ("boundary", "unlaunched")
-                self._cut_id, self._limit = order.cut_id, self.image.word + (not is_at_boundary)
+                self._cut_id = order.cut_id
+                self._limit = order.limit or self.image.word + (not is_at_boundary)
                 self._report(events.LimitSet(self.id, order.cut_id, self._limit))
             case instructions.AwaitBoundary():
                 require(order.limit >= self._limit, f"{self.id} may have passed {order.limit}")
@@ -82,7 +83,9 @@ class Instance:
                 seconds = self._world.scenario.capture_seconds
                 self._call_later("cut", self._world.draw(seconds), self._finish_capture, order)
             case instructions.EndCut():
+                limit = self._limit if order.keeps_limit else NO_LIMIT
                 self._end_cut(order.is_held)
+                self._limit = limit
             case instructions.SetPaused():
                 self._is_paused = order.is_paused
             case instructions.SetReturnAllowed():

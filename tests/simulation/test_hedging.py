@@ -21,7 +21,6 @@ def run_job(*faults, **settings):
         settings={
             "checkpoint_interval_seconds": 90.0,
             "max_loss_seconds": 900.0,
-            "takeover_method": "copy",  # A rehearsal ends with a hold, which is not hedged.
             "store_interval_seconds": 9000.0,
         },
         forbidden_counts=LOSS_COUNTS,

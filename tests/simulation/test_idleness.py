@@ -24,7 +24,6 @@ SETTINGS = {
         "store_interval_seconds": 600.0,
         "max_loss_seconds": 600.0,
         "step_timeout_seconds": 600.0,
-        "takeover_method": "copy",
     },
 }
 

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.simulation.invariants import Invariants
-from tests.simulation.run import check_world, run_seeds, select_entries
+from tests.simulation.run import run_seeds, select_entries
 from tests.simulation.scenarios import Fault, Scenario
 from tests.simulation.test_operations import RARE_CHECKPOINTS
 from tests.simulation.world import World
@@ -14,11 +14,6 @@ from tideover.protocol.coordinator.termination import Termination
 
 def list_outcomes(world):
     return [record.outcome.state for record in world.store.records if record.outcome]
-
-
-def create_diverging_world(seed=0):
-    faults, settings = (Fault(6, "divergence", "node-1", 12),), {"takeover_method": "live"}
-    return World(Scenario(seed=seed, faults=faults, settings=settings, upload_seconds=8.0))
 
 
 def run_until(world, predicate):
@@ -49,9 +44,11 @@ def test_checker_finds_finish_without_final_state(monkeypatch):
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("loss", ["coordinator", "all", "all_with_resume", "in_store_outage"])
 def test_failure_outlives_its_coordinator(loss, seed):
-    world = create_diverging_world(seed)
+    world = World(
+        Scenario(seed=seed, faults=(Fault(6, "program_error", "node-1"),), upload_seconds=8.0)
+    )
     if loss == "in_store_outage":
-        run_until(world, lambda: select_entries(world, history.NoticeReceived))
+        run_until(world, lambda: select_entries(world, history.FaultInjected))
         world.store.outage_count += 1
     run_until(world, lambda: any(h.machine.agent.directive.failure for h in world.hosts.values()))
     end_time = world.now + 0.5
@@ -64,27 +61,6 @@ def test_failure_outlives_its_coordinator(loss, seed):
         world._start_index = world.store.records[-1].index
     world.run()
     assert list_outcomes(world) == ["failed", "finished"]
-
-
-@pytest.mark.parametrize("lost_id", ["node-1", "node-2", "node-3"])
-def test_differing_digest_fails_job_although_its_hold_is_never_loaded(lost_id):
-    def is_mismatch_reported():
-        host = world.hosts.get("node-3")
-        state = host and host.machine._reported_state
-        return state and state.digest_mismatch
-
-    world = create_diverging_world()
-    run_until(world, is_mismatch_reported)
-    world.kill(world.hosts[lost_id], is_silent=False)
-    world.run()
-    assert list_outcomes(world) == ["failed", "finished"]
-
-
-def test_checker_finds_forgotten_divergence(monkeypatch):
-    monkeypatch.setattr(Termination, "_accept_failure", lambda *_: None)
-    world = create_diverging_world()
-    world.run()
-    assert "found a divergence" in check_world(world)[2].violations[0]
 
 
 @pytest.mark.parametrize(

@@ -1,7 +1,6 @@
 """Each deliberate defect is caught by the simulator's invariants, and by the checker alone."""
 
 import contextlib
-import dataclasses
 
 import pytest
 
@@ -22,17 +21,7 @@ SHORT_NOTICE = Scenario(
     settings={"max_loss_seconds": 6.0},
     faults=(Fault(12, "reclaim", "node-1", 0.01),),
 )
-# The second shadow reaches the first one's hold only after that has been released. The first
-# notice is too short to wait for a common hold.
-LAGGING_SHADOW = Scenario(
-    spare_count=2,
-    step_count=40,
-    transfer_seconds=1,
-    settings={"takeover_method": "live"},
-    faults=(Fault(5, "reclaim", "node-1", 10), Fault(7.5, "reclaim", "node-2", 20)),
-)
 CASES = [
-    (mutations.switch_on_stale_synchronization, LAGGING_SHADOW, "P2"),
     (mutations.commit_on_one_copy, SUDDEN_LOSS, "P1"),
     (mutations.release_early, SUDDEN_LOSS, "P1"),
     (mutations.skip_epoch_check, SUDDEN_LOSS, "P2"),
@@ -48,18 +37,9 @@ for_each_case = pytest.mark.parametrize(
 )
 
 
-def list_variants(scenario):
-    """The lagging shadow's race needs a certain timing, which about one seed in four has."""
-    seed_count = 20 if scenario is LAGGING_SHADOW else 1
-    return [dataclasses.replace(scenario, seed=seed) for seed in range(seed_count)]
-
-
-@pytest.mark.parametrize(
-    "scenario", [SUDDEN_LOSS, LOSS_DURING_COPY, FULL_NOTICE, SHORT_NOTICE, LAGGING_SHADOW]
-)
+@pytest.mark.parametrize("scenario", [SUDDEN_LOSS, LOSS_DURING_COPY, FULL_NOTICE, SHORT_NOTICE])
 def test_scenario_keeps_every_promise_without_a_defect(scenario):
-    for variant in list_variants(scenario):
-        assert {verdict.status for verdict in check_world(run_scenario(variant))} == {"kept"}
+    assert {verdict.status for verdict in check_world(run_scenario(scenario))} == {"kept"}
 
 
 @for_each_case
@@ -68,8 +48,7 @@ def test_simulator_catches_the_defect(monkeypatch, mutate, scenario, promise):
     # The ground truth covers safety and the time at risk. The checker finds a relaunch.
     expected = f"^{promise}" if promise <= "P4" else f"^check {promise}"
     with pytest.raises(InvariantError, match=expected):
-        for variant in list_variants(scenario):
-            run_scenario(variant)
+        run_scenario(scenario)
 
 
 @for_each_case
@@ -78,10 +57,7 @@ def test_checker_alone_catches_the_defect(monkeypatch, mutate, scenario, promise
     for name in dir(Invariants):
         if name.startswith(("check_", "observe_")):
             monkeypatch.setattr(Invariants, name, lambda *arguments: None)
-    violated_promises = set()
-    for world in map(World, list_variants(scenario)):
-        # A defect can also keep the job from finishing.
-        with contextlib.suppress(InvariantError):
-            world.run()
-        violated_promises |= {item.promise for item in check_world(world) if item.violations}
-    assert promise in violated_promises
+    world = World(scenario)
+    with contextlib.suppress(InvariantError):  # A defect can also keep the job from finishing.
+        world.run()
+    assert promise in {item.promise for item in check_world(world) if item.violations}

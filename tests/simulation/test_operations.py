@@ -23,13 +23,11 @@ def list_dismissed_ids(world):
 
 
 @pytest.mark.parametrize("selector", ["coordinator", "follower"])
-@pytest.mark.parametrize("method", ["live", "copy"])
-def test_drained_node_exits_and_no_step_is_repeated(selector, method):
+def test_drained_node_exits_and_no_step_is_repeated(selector):
     worlds = run_seeds(
         Fault(3, "drain", selector),
         spare_count=0,
         step_count=50,
-        settings={"takeover_method": method},
         forbidden_counts=LOSS_COUNTS,
     )
     assert list_counts(worlds, "takeover_count") == [1] * SEED_COUNT
@@ -49,7 +47,9 @@ def test_drain_without_a_replacement_neither_holds_the_job_nor_uses_the_store():
         assert not list_dismissed_ids(world)
         assert not any(entry.is_hold for entry in select_entries(world, history.Captured))
         commits = [item.newest_commit for item in world.store.records if item.kind == "commit"]
-        assert all(commit.level == "memory" or commit.is_final for commit in commits)
+        assert all(
+            commit.level == "memory" or commit.stage in ("return", "epilogue") for commit in commits
+        )
 
 
 def test_notice_takes_the_only_spare_from_a_drain():
@@ -59,7 +59,6 @@ def test_notice_takes_the_only_spare_from_a_drain():
         Fault(4.05, "reclaim", "node-2", 12),
         setup_seconds=2.0,
         step_count=60,
-        settings={"takeover_method": "copy"},
         forbidden_counts=LOSS_COUNTS,
     ):
         assert "node-1" not in list_dismissed_ids(world)
@@ -81,17 +80,6 @@ def test_reclaim_in_a_store_outage_costs_steps_only_if_drains_took_every_spare(s
         assert world.are_spares_drained == is_exempt
 
 
-def test_drain_does_not_wait_for_ever_for_a_slow_shadow():
-    for world in run_seeds(
-        Fault(8, "drain", "follower"),
-        replay_time_factor=2.0,
-        step_count=100,
-        settings={"takeover_method": "live", "max_loss_seconds": 10.0},
-        forbidden_counts=LOSS_COUNTS,
-    ):
-        assert len(list_dismissed_ids(world)) == 1
-
-
 @pytest.mark.parametrize(
     "faults",
     [
@@ -109,8 +97,7 @@ def test_requested_checkpoint_reaches_the_store(faults):
         assert 5 < step < 80
 
 
-@pytest.mark.parametrize("method", ["live", "copy"])
-def test_requested_checkpoint_includes_undone_steps_after_every_survivor_has_moved(method):
+def test_requested_checkpoint_includes_undone_steps_after_every_survivor_has_moved():
     for world in run_seeds(
         Fault(40, "kill", "node-1"),
         Fault(47, "drain", "node-0"),
@@ -119,7 +106,7 @@ def test_requested_checkpoint_includes_undone_steps_after_every_survivor_has_mov
         Fault(64, "save_request"),
         spare_count=3,
         step_count=220,
-        settings={**RARE_CHECKPOINTS, "takeover_method": method},
+        settings=RARE_CHECKPOINTS,
     ):
         loads = select_entries(world, history.Loaded)
         [(_, step)] = world._injector.saves

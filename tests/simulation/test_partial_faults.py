@@ -2,17 +2,16 @@
 
 from dataclasses import replace
 
-import msgspec
 import pytest
 
-from tests.simulation.ranks import GROUP_BYTES, Instance
+from tests.simulation.rank_links import RankLinks
+from tests.simulation.ranks import GROUP_BYTES
 from tests.simulation.run import check_world, run_scenario, run_seeds, select_entries
 from tests.simulation.scenarios import LOSS_COUNTS, Fault, Scenario, generate_scenario
 from tests.simulation.test_job_end import list_outcomes, run_until
 from tests.simulation.test_operations import RARE_CHECKPOINTS
 from tests.simulation.world import World
 from tideover.protocol import history, instructions
-from tideover.protocol.messages import Traffic
 
 FAULT_SECONDS = 1000
 
@@ -95,10 +94,10 @@ def test_flush_bandwidth_does_not_limit_uploads_after_notice_to_all_nodes():
             rates[node_id] = item.bytes_per_second
 
     faults = (Fault(4, "capacity_outage", duration=40), Fault(5, "reclaim", "all", 12))
-    rates, settings = {}, {"flush_bytes_per_second": 1e6}
+    rates, settings = {}, {"flush_bytes_per_second": 1e6, "store_interval_seconds": 2.0}
     world = World(Scenario(faults=faults, spare_count=0, settings=settings), note_rate)
     run_until(world, lambda: select_entries(world, history.NoticeReceived))
-    assert all(rates.values())
+    assert rates and all(rates.values())
     run_until(world, lambda: not world.get_live_hosts())
     assert set(rates.values()) == {None}
 
@@ -222,19 +221,12 @@ def test_store_that_slows_to_a_fifth_during_a_notice_revokes_no_commit(
 
 @pytest.mark.parametrize("group_count", [2, 3])
 def test_job_fails_if_the_links_of_all_replacements_stall(monkeypatch, group_count):
-    send, get_progress = Instance._send, Instance.get_progress
+    send = RankLinks.send
 
-    def send_until_stall(instance, *arguments):
-        if instance.step < 3:
-            send(instance, *arguments)
+    def lose_later_messages(links, group, message, *, is_lost):
+        return send(links, group, message, is_lost=message[0] >= 3)
 
-    def report_missing_bytes(instance):
-        peer_groups = (group for group in range(group_count) if group != instance.group)
-        traffic = tuple(Traffic(group, 1, 2000, 0, 0) for group in peer_groups)
-        return msgspec.structs.replace(get_progress(instance), traffic=traffic)
-
-    monkeypatch.setattr(Instance, "_send", send_until_stall)
-    monkeypatch.setattr(Instance, "get_progress", report_missing_bytes)
+    monkeypatch.setattr(RankLinks, "send", lose_later_messages)
     world = World(Scenario(group_count=group_count))
     while not (outcome := world.store.records[-1].outcome):
         assert world.now < FAULT_SECONDS

@@ -26,7 +26,7 @@ SCENARIO = Scenario(
     time_spread=0.1,
     is_link_shared=True,
     slow_link_factor=500,
-    settings={"max_loss_seconds": MAX_LOSS_SECONDS, "takeover_method": "copy"},
+    settings={"max_loss_seconds": MAX_LOSS_SECONDS},
 )
 OUTAGE = replace(SCENARIO, faults=(Fault(5, "read_only_store", "all", 100),))
 TAKEOVER_IN_OUTAGE = replace(
@@ -112,7 +112,7 @@ def test_hang_is_found_although_the_other_ranks_pause():
     world = World(replace(SCENARIO, settings=settings))
     run_until(world, lambda: world.now > 5)
     instance = next(item for host in world.get_live_hosts() for item in host.instances.values())
-    run_until(world, lambda: instance.phase == "compute")
+    run_until(world, lambda: instance.image.point == "compute")
     instance.is_hung = True
     world.run()
     assert list_problems(world, "made no progress")

@@ -70,7 +70,6 @@ def create_parameters(
         pack_delay_seconds=None if pack_delay_seconds == math.inf else pack_delay_seconds,
         flush_bytes_per_second=options.flush_bandwidth
         or (store_bytes_per_second and _FLUSH_SHARE * store_bytes_per_second),
-        takeover_method="copy",
         skips_final_flush=options.skips_final_flush,
         keep_count=options.keep,
         keep_interval_seconds=options.keep_interval or 0.0,

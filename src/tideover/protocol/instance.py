@@ -190,7 +190,8 @@ class InstanceState:
 
     def _follow_cut(self, cut: Cut | None) -> None:
         if self._cut and (cut is None or cut.cut_id != self._cut.cut_id):
-            self._output.append(instructions.EndCut(self._id, self.report.phase == "held"))
+            is_held, keeps_limit = self.report.phase == "held", bool(cut and cut.limit)
+            self._output.append(instructions.EndCut(self._id, is_held, keeps_limit))
             self._release_incomplete_bundle()
             self._update(cut=None, capture=None)
         previous, self._cut = self._cut, cut
@@ -199,7 +200,7 @@ class InstanceState:
         if self.report.cut is None:
             self._update(cut=CutReport(cut.cut_id))
             if cut.phase != "output":
-                self._output.append(instructions.SetLimit(self._id, cut.cut_id))
+                self._output.append(instructions.SetLimit(self._id, cut.cut_id, cut.limit or None))
             elif not self._has_logged_exit:
                 self._has_logged_exit = True
                 self._record(history.InstanceEnded, reason="exited")

@@ -103,9 +103,10 @@ class StopInstance(InstanceInstruction, frozen=True):
 
 
 class SetLimit(InstanceInstruction, frozen=True):
-    """Begin a cut: set a limit that no rank has passed. `LimitSet`."""
+    """Begin a cut: set `limit`, or else one that no rank has passed. `LimitSet`."""
 
     cut_id: str
+    limit: int | None
 
 
 class AwaitBoundary(InstanceInstruction, frozen=True):
@@ -132,9 +133,10 @@ class Capture(InstanceInstruction, frozen=True):
 
 
 class EndCut(InstanceInstruction, frozen=True):
-    """Lift the limit, cancel any capture, and thaw the ranks unless they are held."""
+    """Cancel any capture, and thaw the ranks unless they are held."""
 
     is_held: bool
+    keeps_limit: bool = False
 
 
 class SetPaused(InstanceInstruction, frozen=True):

@@ -1,11 +1,7 @@
 """The settings that the state machines read."""
 
-from typing import Literal
-
 from tideover.protocol.layout import RankLayout
 from tideover.protocol.records import JobFailure, KeepPolicy
-
-TakeoverMethod = Literal["auto", "live", "copy"]
 
 DEFAULT_STEP_TIMEOUT_SECONDS = 600.0
 KEEPALIVE_SECONDS_PER_NODE = 0.001
@@ -27,7 +23,6 @@ class Parameters(RankLayout, frozen=True, kw_only=True):
     is_step_timeout_fixed: bool = True
     pack_delay_seconds: float | None = 30.0
     flush_bytes_per_second: float | None = None
-    takeover_method: TakeoverMethod = "auto"
     keep_count: int | None = None
     keep_interval_seconds: float = 0.0
     skips_final_flush: bool = False

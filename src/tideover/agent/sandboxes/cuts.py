@@ -60,7 +60,9 @@ class SandboxCuts:
         match instruction:
             case instructions.SetLimit():
                 self._cut_id = instruction.cut_id
-                if self.is_held and self.is_at_boundary:
+                if instruction.limit is not None:
+                    limit.cut_limit = instruction.limit
+                elif self.is_held and self.is_at_boundary:
                     limit.cut_limit = max(limit.get_steps())
                 else:
                     limit.place_ahead()
@@ -73,7 +75,9 @@ class SandboxCuts:
                 self._is_approaching = False
                 self._send(messages.Freeze(self._cut_id or ""))
             case instructions.EndCut():
+                cut_limit = limit.cut_limit if instruction.keeps_limit else NO_LIMIT
                 self.end_cut(is_held=instruction.is_held)
+                limit.cut_limit = cut_limit
             case instructions.SetPaused():
                 self._is_paused = instruction.is_paused
             case instructions.SetReturnAllowed():

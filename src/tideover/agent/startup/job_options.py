@@ -21,7 +21,6 @@ _OPTION_NAMES = {
     "keep_count": "keep",
     "replica_count": "replicas",
     "flush_bytes_per_second": "flush-bandwidth",
-    "takeover_method": "takeover",
     "skips_final_flush": "skip-final-flush",
 }
 # A job's layout never changes, and `agent` has no time scale.

@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from tideover.protocol import history, intervals
 from tideover.protocol.coordinator.costs import Costs
@@ -142,6 +142,11 @@ class Checkpoints:
         """Return a new try."""
         return CutState(self._environment.create_id(), self._environment.now)
 
+    def restart_cut(self, attempt: Attempt) -> CutState:
+        """Give the attempt a new try, and return that."""
+        attempt.cut = self.create_cut()
+        return attempt.cut
+
     def set_standing_cut(self, cut: CutState | None) -> None:
         """Start or give up the wait for a step boundary."""
         self.standing_cut = cut
@@ -157,11 +162,8 @@ class Checkpoints:
 
     def start_output(self, final_commit: Commit) -> None:
         """Start to capture the output directories of the exited ranks."""
-        cut = self.create_cut()
-        cut.phase, cut.label = (
-            "output",
-            CutLabel(final_commit.step, False, True, final_commit.stage),
-        )
+        label = CutLabel(final_commit.step, False, True, final_commit.stage)
+        cut = replace(self.create_cut(), phase="output", label=label)
         self.attempt = Attempt(cut.cut_id, self._environment.now, False, cut)
 
     def cancel_output(self) -> None:
@@ -175,6 +177,13 @@ class Checkpoints:
             self.hold = None
         self.attempt = None
         self.started_at = -math.inf
+
+    def end_hold(self) -> None:
+        """Release the ranks if they are held, up to the limit of any standing cut."""
+        if self.hold is not None:
+            cut = self.standing_cut
+            self.release_ranks()
+            self.standing_cut = cut
 
     def release_ranks(self) -> None:
         """End the hold and any unfinished cut. A captured attempt can still commit."""

@@ -1,6 +1,6 @@
 """Takes the running cut through its phases, and decides how long it waits for a step boundary."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from tideover.protocol.coordinator.checkpoint import Attempt, Checkpoints
 from tideover.protocol.coordinator.costs import Costs
@@ -11,7 +11,7 @@ from tideover.protocol.coordinator.loss_bound import LossBound
 from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.takeovers import Takeovers
 from tideover.protocol.coordinator.termination import Termination
-from tideover.protocol.records import Outcome
+from tideover.protocol.records import Commit, Outcome
 from tideover.protocol.steps import Stage, get_stage, get_step
 from tideover.protocol.takeover_policy import BOUNDARY_TIMEOUT_SECONDS, compute_boundary_wait
 from tideover.support.units import format_duration
@@ -49,7 +49,7 @@ class CutProgress:
     # What the last standing cut followed, and the checkpoint that it became.
     _followed_commit: object = None
     _boundary_id: str | None = None
-    _stall: tuple[int, float] | None = None
+    _stall: tuple[object, float] | None = None
 
     def advance_attempt(self) -> None:
         """Order the next phase of the attempt's cut, if the present one has ended."""
@@ -68,26 +68,43 @@ class CutProgress:
         elif cut.phase == "backoff":
             seconds = MIN_BACKOFF_SECONDS * 2 ** min(self._obstacle_count, 16)
             if now - cut.changed_at >= min(seconds, MAX_BACKOFF_SECONDS):
-                attempt.cut = self._checkpoints.create_cut()
+                self._checkpoints.restart_cut(attempt)
 
     def advance_standing_cut(self) -> None:
-        """Start one, give it up, or make it an attempt. There is no attempt and no append."""
-        checkpoints, newest = self._checkpoints, self._log.tail.newest_commit
+        """Start one, give it up, or make it an attempt."""
+        checkpoints, is_stalled = self._checkpoints, self._update_stall()
+        is_idle = not (checkpoints.attempt or checkpoints.hold or self._log.pending)
+        self._keep_limit()
         if (cut := checkpoints.standing_cut) is not None:
             cut.collect_reports(self._map.list_instances(), self._environment.now)
-            if cut.has_arrived:
+            if cut.has_arrived and is_idle:
                 self._boundary_id = checkpoints.start_attempt(is_hold=False).checkpoint_id
-            elif self._is_stalled(cut):
+            elif is_stalled:
                 checkpoints.set_standing_cut(None)
+        elif is_idle and (newest := self._log.tail.newest_commit) and self._needs_boundary(newest):
+            subject = (newest.checkpoint_id, self._map.header.generation)
+            if subject != self._followed_commit:
+                self._followed_commit = subject
+                checkpoints.set_standing_cut(checkpoints.create_cut())
+
+    def _needs_boundary(self, newest: Commit) -> bool:
+        if newest.stage in ("return", "epilogue"):
+            return False
+        if newest.is_boundary:  # One before `job.run` has no declared state.
+            return newest.stage == "collectives" and self._map.get_stage() > Stage.COLLECTIVES
+        return newest.checkpoint_id != self._boundary_id
+
+    def _keep_limit(self) -> None:
+        """Continue the limit of a cut that has just ended elsewhere, so that no rank passes it."""
+        checkpoints, now = self._checkpoints, self._environment.now
+        attempt = checkpoints.hold or checkpoints.attempt
+        if attempt is None or attempt.captured_at != now or attempt.cut.has_arrived:
             return
-        if newest is None or newest.stage in ("return", "epilogue"):
-            return
-        is_entering = newest.stage == "collectives" and self._map.get_stage() > Stage.COLLECTIVES
-        is_due = not newest.is_boundary and newest.checkpoint_id != self._boundary_id
-        subject = (newest.checkpoint_id, self._map.header.generation)
-        if (is_due or (is_entering and newest.is_boundary)) and subject != self._followed_commit:
-            self._followed_commit, self._stall = subject, None
-            checkpoints.set_standing_cut(checkpoints.create_cut())
+        label = attempt.cut.label
+        if label is not None and not label.is_boundary and label.stage != "epilogue":
+            self._followed_commit = (attempt.checkpoint_id, self._map.header.generation)
+            cut = replace(checkpoints.create_cut(), phase="approach", limit=attempt.cut.limit)
+            checkpoints.set_standing_cut(cut)
 
     def _is_boundary_overdue(self, attempt: Attempt) -> bool:
         now, costs = self._environment.now, self._costs.highest
@@ -112,15 +129,16 @@ class CutProgress:
             seconds = 0.0  # They may need a message from a rank that waits at the limit.
         return waited_seconds > BOUNDARY_TIMEOUT_SECONDS + seconds
 
-    def _is_stalled(self, cut: CutState) -> bool:
+    def _update_stall(self) -> bool:
         """Return whether ranks have waited at the limit while the others took no step."""
-        now, step = self._environment.now, self._map.get_lowest_step()
-        samples = list(filter(None, self._map.list_samples()))
-        if cut.phase != "approach" or not any(sample.is_at_limit for sample in samples):
+        now, cut = self._environment.now, self._checkpoints.get_cut()
+        samples = list(filter(None, self._map.list_samples())) if cut else []
+        if cut is None or not any(sample.is_at_limit for sample in samples):
             self._stall = None
             return False
-        if self._stall is None or self._stall[0] != step:
-            self._stall = step, now
+        marker = (cut.limit, self._map.get_lowest_step())
+        if self._stall is None or self._stall[0] != marker:
+            self._stall = marker, now
         parameters, seconds = self._environment.parameters, self._costs.highest.longest_step_seconds
         if any(sample.busy_ranks for sample in samples):
             seconds = max(2 * seconds, MIN_DECLARED_STEP_SECONDS)
@@ -135,8 +153,7 @@ class CutProgress:
         if self._obstacle_count:
             self._obstructed_seconds += min(now - self._obstructed_at, MAX_COUNTED_TRY_SECONDS)
         self._obstacle_count, self._obstructed_at = self._obstacle_count + 1, now
-        attempt.cut = self._checkpoints.create_cut()
-        attempt.cut.enter_phase("backoff", now)
+        self._checkpoints.restart_cut(attempt).enter_phase("backoff", now)
         if self._obstructed_seconds > (timeout_seconds := parameters.max_loss_seconds / 2):
             message = (
                 f"the program could not be saved for {format_duration(timeout_seconds)}, half of "

@@ -49,13 +49,10 @@ class CutSchedule:
             if checkpoints.hold is None and not self._must_finish_attempt():
                 checkpoints.start_attempt(is_hold=True)
         else:
-            if checkpoints.hold is not None:
-                checkpoints.release_ranks()
-            if checkpoints.attempt is None and self._log.pending is None:
-                if self._is_cut_due():
-                    checkpoints.start_attempt(is_hold=False)
-                else:
-                    self._progress.advance_standing_cut()
+            checkpoints.end_hold()
+            if checkpoints.attempt is None and self._log.pending is None and self._is_cut_due():
+                checkpoints.start_attempt(is_hold=False)
+        self._progress.advance_standing_cut()
         self._progress.advance_attempt()
 
     def _warn_of_interval_limit(self) -> None:

@@ -110,14 +110,14 @@ class NodeFaults:
         members = [
             item for item in self._members.by_node.values() if item.state.is_store_unreachable
         ]
-        if self._log.pending or any(item.node_id == environment.leader.node_id for item in members):
+        if any(item.node_id == environment.leader.node_id for item in members):
             members = []
         self._blocking_since = {
             member: self._blocking_since.get(member, environment.now)
             for member in members
             if not member.is_quarantined and self._is_blocking(member)
         }
-        for member, since in self._blocking_since.items():
+        for member, since in self._blocking_since.items() if self._log.pending is None else ():
             has_spare = any(item not in members for item in self._hosts.list_spares())
             count = STORE_WAIT_TIMEOUTS if has_spare else STORE_WAIT_TIMEOUTS_WITHOUT_SPARE
             timeout = count * environment.parameters.failure_timeout_seconds

@@ -35,6 +35,10 @@ class Takeover:
         """Whether the job should hold for the standby."""
         return self.phase == "copying"
 
+    def set_speculative(self, is_speculative: bool) -> None:
+        """Note whether the group's node is only suspected."""
+        self.is_speculative = is_speculative
+
     def enter_phase(self, phase: TakeoverPhase, now: float) -> None:
         """Change the phase, or stay in it."""
         if phase != self.phase:

@@ -211,7 +211,8 @@ class Takeovers:
 
     def _update_phase(self, group: int, takeover: Takeover) -> None:
         standby, owner = self._members.get_instance(takeover.target), self._map.get_owner(group)
-        takeover.is_speculative, now = self._is_speculative(group), self._environment.now
+        now = self._environment.now
+        takeover.set_speculative(self._is_speculative(group))
         # An instance that returns from a partition is still "running", in an old generation.
         is_prepared = standby is not None and standby.phase in ("held", "loading", "running")
         if owner is None or not is_prepared or takeover.is_speculative:
