@@ -3,8 +3,13 @@
 from collections import defaultdict, deque
 
 from tideover.transport.engine.schedules import (
+    ALLGATHER,
+    ALLREDUCE,
+    ALLTOALL,
     AWAIT_MESSAGES,
+    BROADCAST,
     COPY_BLOCK,
+    OBJECT_CLASS,
     RECEIVE_BLOCKS,
     SEND_BLOCKS,
 )
@@ -50,3 +55,21 @@ def execute_plans(members, group_size, algorithm, size_class, create_input, root
     assert not executions, "the plans deadlock"
     assert not any(messages.values())
     return [[blocks.get(index) for index in outputs] for blocks, outputs in results]
+
+
+def count_planned_traffic(node_count, group_size, kind, node=0):
+    """Return a node's connected pairs of ranks, without scans, and its all-to-all messages."""
+    pairs, message_count = set(), 0
+    for rank in range(node * group_size, (node + 1) * group_size):
+        members = range(node_count * group_size)
+        if kind == "columns":
+            members = members[rank % group_size :: group_size]
+        topology = Topology(members, members.index(rank), group_size)
+        peers = []
+        for algorithm in (BROADCAST, ALLGATHER, ALLREDUCE, ALLTOALL):
+            steps = select_plan(topology, algorithm, OBJECT_CLASS, 0, 4).steps
+            peers += (peer for step in steps for peer in step.peers)
+        message_count += sum(len(step.peers) for step in steps if step.kind == SEND_BLOCKS)
+        world_peers = [members[peer] for peer in peers]
+        pairs |= {(rank, peer) for peer in world_peers if peer // group_size != node}
+    return len(pairs), message_count

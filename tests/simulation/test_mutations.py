@@ -11,7 +11,7 @@ from tests.simulation.scenarios import Fault, Scenario
 from tests.simulation.world import World
 
 # The slow flush keeps an older checkpoint in the caches, and the store behind the memory level.
-SUDDEN_LOSS = Scenario(step_count=50, upload_seconds=3, faults=(Fault(14.5, "kill", "node-1"),))
+SUDDEN_LOSS = Scenario(step_count=50, upload_seconds=3, faults=(Fault(13.5, "kill", "node-1"),))
 LOSS_DURING_COPY = Scenario(
     transfer_seconds=1, faults=(Fault(4, "kill", "node-1", trigger="snapshot", delay=1.2),)
 )

@@ -64,7 +64,7 @@ def test_notice_to_node_and_partner_loses_nothing_that_fits(
         (mutations.share_links_of_first_copies, create_scenario(24, 3)),
         (
             mutations.copy_attempt_before_commit,
-            create_scenario(16, 30, step_seconds=6.0, step_count=30),
+            create_scenario(16, 30, capture_seconds=3.0),
         ),
         (mutations.send_from_one_holder, create_scenario(24, 3)),
         (mutations.upload_beside_first_copy, create_scenario(16, 3, group_count=3)),

@@ -1,11 +1,7 @@
 """The envelopes of messages and the signatures of calls."""
 
-import operator
 import struct
 from enum import IntEnum
-from typing import Any
-
-from tideover.errors import ProgramError
 
 # The values of MPICH.
 ANY_SOURCE = -2
@@ -14,19 +10,13 @@ PROC_NULL = -1
 UNDEFINED = -32766
 TAG_UPPER_BOUND = 2**31 - 1
 
-SETUP_STEP = -1
-BETWEEN_STEPS = -2
 
 # A communicator's even context carries its point-to-point messages. The next odd one carries its
 # collectives, tagged by sequence number. Context 0 has the acknowledgements of synchronous sends.
 ACKNOWLEDGEMENT_CONTEXT = 0
-WORLD_CONTEXT = 2
-SELF_CONTEXT = 4
-RUNTIME_CONTEXT = 6
 
 # Call, element type, operation, root or peer, size in bytes. A negative field does not apply.
 SIGNATURE = struct.Struct("<Bbbxiq")
-NO_SIGNATURE = bytes(SIGNATURE.size)
 
 CALL_NAMES = (
     *("Send", "send", "Recv", "recv", "Wait", "Waitany", "Waitsome", "Testall", "Testany"),
@@ -43,19 +33,6 @@ FIRST_COLLECTIVE_CODE = CALL_CODES["Barrier"]
 ELEMENT_TYPE_NAMES = (
     *("byte", "bool", "int8", "int16", "int32", "int64", "uint8", "uint16", "uint32", "uint64"),
     *("float16", "float32", "float64", "longdouble", "complex64", "complex128", "clongdouble"),
-)
-_COMPONENT_TYPE_NAMES = {
-    **{f"uint{bit_count}": f"int{bit_count}" for bit_count in (16, 32, 64)},
-    "complex64": "float32",
-    "complex128": "float64",
-    "clongdouble": "longdouble",
-}
-# What the `v` collectives compare, by element type. -1 matches every type.
-VECTOR_ELEMENT_TYPES = tuple(
-    -1
-    if name in ("byte", "bool", "int8", "uint8")
-    else ELEMENT_TYPE_NAMES.index(_COMPONENT_TYPE_NAMES.get(name, name))
-    for name in ELEMENT_TYPE_NAMES
 )
 
 
@@ -75,23 +52,6 @@ class OperationCode(IntEnum):
     MINLOC = 12
 
 
-Payload = bytes | memoryview
-
-
-def convert_to_integer(parameter: str, value: Any) -> int:
-    """Convert a rank or a tag as mpi4py does, which truncates a float."""
-    try:
-        return operator.index(value.__int__())
-    except (AttributeError, TypeError, ValueError, OverflowError):
-        raise ProgramError(f"Invalid {parameter}={value!r}: it must be an integer.") from None
-
-
-def create_signature(
-    call_name: str, peer: int = -1, size: int = -1, element_type: int = -1, operation: int = -1
-) -> bytes:
-    return SIGNATURE.pack(CALL_CODES[call_name], element_type, operation, peer, size)
-
-
 def describe_call(signature: bytes, tag: int = -1) -> str:
     code, element_type, operation, peer, size = SIGNATURE.unpack(signature)
     fields = (
@@ -102,10 +62,6 @@ def describe_call(signature: bytes, tag: int = -1) -> str:
         (operation, f"op={OperationCode(max(operation, 0)).name}"),
     )
     return f"{CALL_NAMES[code - 1]}({', '.join(text for value, text in fields if value >= 0)})"
-
-
-def describe_step(step: int) -> str:
-    return {SETUP_STEP: "set-up", BETWEEN_STEPS: "no step"}.get(step, f"step {step}")
 
 
 def describe_envelope(source: int, tag: int) -> str:

@@ -184,4 +184,4 @@ def _sleep(plane: Plane, milliseconds: int) -> bool:
         if plane.is_interrupted:
             libc.eventfd_read(plane.interrupt, allocate_on_stack(8))
         plane.has_sleeper = plane.is_interrupted = False
-    return _finish_poll(plane, finish_sleep(engine, 0, has_moved))
+    return _finish_poll(plane, finish_sleep(engine, has_moved))

@@ -76,7 +76,7 @@ def _check_envelope(
 def fill_header(address: int, context: int, tag: int, size: int) -> Header:
     header = Header(address)
     header.context, header.tag, header.size = context, tag, size
-    header.step = header.call = header.call_size = 0
+    header.call = header.call_size = 0
     return header
 
 

@@ -107,7 +107,7 @@ class Arena:
         plane.rank_count = settings.rank_count
         plane.uses_tree_order = settings.reduction_order == "pairwise"
         plane.is_oversubscribed = settings.local_rank_count > len(os.sched_getaffinity(0))
-        engine.rank, engine.accepts_long_messages = rank, True
+        engine.rank = rank
         engine.peers = state.Peers(heap.allocate_zeros(8 * settings.rank_count))
         calls_size = state.HEADER_SIZE * state.RECENT_CALL_COUNT
         engine.recent_calls = state.Headers(heap.allocate(calls_size))

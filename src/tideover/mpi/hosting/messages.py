@@ -61,7 +61,7 @@ def describe_failure(engine: Engine) -> str:
     error = engine.error
     if error.kind == MISMATCH_ERROR:
         return describe_mismatch(engine, error.expected, error.source, error.message)
-    return str(diagnosis.create_error(engine))
+    return diagnosis.describe_truncation(engine)
 
 
 def describe_mismatch(engine: Engine, own: Header, source: int, message: Header) -> str:
@@ -81,5 +81,5 @@ def describe_wait(plane: Plane, name: str, request_handle: int) -> str:
         collective = request.collective
         operations = [collective.operation] if collective else [request.receive, request.send]
         operation = next(item for item in operations if item and not item.is_complete)
-        return f"MPI_{name}: {diagnosis.describe_operation(plane.engine, operation.handle)}"
+        return f"MPI_{name}: {diagnosis.describe_operation(plane.engine, operation)}"
     return f"MPI_{name}"

@@ -1,4 +1,4 @@
-"""Matches messages with receives in MPI's order. A message matches only within its own step."""
+"""Matches messages with receives in MPI's order."""
 
 from tideover.native.functions import copy_bytes, native
 from tideover.native.heap import allocate
@@ -14,7 +14,6 @@ from tideover.transport.engine.operations import (
 )
 from tideover.transport.engine.state import (
     ANY_SIZE,
-    LATE_MESSAGE_ERROR,
     MISMATCH_ERROR,
     RECEIVE,
     SEND,
@@ -61,10 +60,10 @@ def find_message(engine: Engine, source: int, context: int, tag: int) -> Operati
     if not engine.unexpected_count:
         return Operation(0)
     if source != ANY_SOURCE:
-        return _find_peer_message(engine, get_peer(engine, source), context, tag)
+        return _find_peer_message(get_peer(engine, source), context, tag)
     oldest, peer = Operation(0), engine.first_peer
     while peer:
-        message = _find_peer_message(engine, peer, context, tag)
+        message = _find_peer_message(peer, context, tag)
         if message and (not oldest or message.order < oldest.order):
             oldest = message
         peer = peer.next
@@ -72,12 +71,9 @@ def find_message(engine: Engine, source: int, context: int, tag: int) -> Operati
 
 
 @native
-def _find_peer_message(engine: Engine, peer: Peer, context: int, tag: int) -> Operation:
+def _find_peer_message(peer: Peer, context: int, tag: int) -> Operation:
     message = peer.unexpected.first
-    while message:
-        header = message.header
-        if header.step == engine.step and _has_envelope(header, context, tag):
-            break
+    while message and not _has_envelope(message.header, context, tag):
         message = message.next
     return message
 
@@ -110,14 +106,11 @@ def cancel_receive(engine: Engine, receive: Operation) -> bool:
 @native
 def begin_message(engine: Engine, link: Link, header: Header) -> None:
     """Set `link.incoming` to the destination of the payload that follows `header`."""
-    peer, receive = link.peer, Operation(0)
-    if header.step == engine.step:
-        receive = _find_receive(peer.posted, header)
-        wildcard = _find_receive(engine.wildcard_receives, header)
-        if wildcard and (not receive or wildcard.order < receive.order):
-            receive = wildcard
-    elif header.step < engine.step:
-        report_error(engine, LATE_MESSAGE_ERROR, peer.rank, header, header, 0)
+    peer = link.peer
+    receive = _find_receive(peer.posted, header)
+    wildcard = _find_receive(engine.wildcard_receives, header)
+    if wildcard and (not receive or wildcard.order < receive.order):
+        receive = wildcard
     if receive:
         cancel_receive(engine, receive)
     if receive and _accept_message(engine, receive, peer, header):
@@ -141,7 +134,6 @@ def advance_message(engine: Engine, link: Link, size: int) -> None:
     message.offset += size
     if message.offset == message.header.size:
         link.incoming, message.link = Operation(0), Link(0)
-        link.peer.arrived_count += 1
         if message.kind == RECEIVE:
             link.peer.receive_count -= 1
         complete_operation(engine, message)
@@ -174,7 +166,7 @@ def _accept_message(engine: Engine, receive: Operation, peer: Peer, message: Hea
         report_error(engine, MISMATCH_ERROR, peer.rank, message, expected, capacity)
         return False
     if capacity != ANY_SIZE and message.size > capacity:
-        if receive.parent or not engine.accepts_long_messages:
+        if receive.parent:  # Otherwise the request reports the truncation.
             report_error(engine, TRUNCATION_ERROR, peer.rank, message, expected, capacity)
             return False
         receive.capacity = ANY_SIZE
@@ -184,7 +176,6 @@ def _accept_message(engine: Engine, receive: Operation, peer: Peer, message: Hea
         header.context, header.tag, header.size = ACKNOWLEDGEMENT_CONTEXT, message.call_size, 0
         append_operation(engine.acknowledgements, acknowledgement)
     receive.peer_rank, expected.tag, expected.size = peer.rank, message.tag, message.size
-    peer.matched_count += 1
     return True
 
 

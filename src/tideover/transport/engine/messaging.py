@@ -70,11 +70,6 @@ def add_socket(engine: Engine, peer_rank: int, descriptor: int) -> None:
 
 
 @native
-def add_ring(engine: Engine, peer_rank: int) -> Ring:
-    return create_ring(engine, peer_rank)
-
-
-@native
 def create_ring(engine: Engine, peer_rank: int) -> Ring:
     """Return the ring of a new link, whose addresses the caller sets."""
     link = Link(allocate_zeros(_LINK_SIZE + _RING_SIZE + 4 * SLOT_COUNT))
@@ -146,8 +141,6 @@ def start_send(
     A ring gets only the first slot. The caller ends with `flush_sends` or `poll_active_peers`.
     """
     peer = get_peer(engine, destination)
-    peer.sent_count += 1
-    engine.sent_bytes += HEADER_SIZE + header.size
     link = get_send_link(engine, peer)
     if link.needs_connection:
         engine.events |= CONNECTION_EVENT
@@ -239,13 +232,3 @@ def drain_rings(engine: Engine) -> bool:
         has_moved |= read_ring(engine, link)
         link = link.next
     return has_moved
-
-
-@native
-def compute_balance(engine: Engine, counts_arrivals: bool) -> int:
-    """Return the messages sent minus those that have fully arrived, or else have been matched."""
-    balance, peer = 0, engine.first_peer
-    while peer:
-        balance += peer.sent_count - (peer.arrived_count if counts_arrivals else peer.matched_count)
-        peer = peer.next
-    return balance

@@ -19,9 +19,6 @@ from tideover.transport.engine.state import (
 
 _OPERATION_SIZE = get_size(Operation)
 _PEER_SIZE = get_size(Peer)
-# A handle is a serial number above an index in `Engine.operations`. 2**32 operations take 800 GB.
-_INDEX_BIT_COUNT = 32
-_SERIAL_MASK = (1 << 30) - 1
 
 
 @native
@@ -63,7 +60,7 @@ def remove_operation(queue: Queue, operation: Operation) -> bool:
 @native
 def copy_header(target: Header, source: Header) -> None:
     """Copy every field but the stamp."""
-    target.tag, target.step, target.context = source.tag, source.step, source.context
+    target.tag, target.context = source.tag, source.context
     target.size, target.call, target.call_size = source.size, source.call, source.call_size
 
 
@@ -75,11 +72,9 @@ def create_operation(engine: Engine, kind: int, peer_rank: int, header: Header) 
     else:
         operation = _add_operation(engine)
     engine.serial += 1
-    serial = (engine.serial & _SERIAL_MASK) + 1
-    operation.handle = serial << _INDEX_BIT_COUNT | operation.table_index
     operation.kind, operation.peer_rank = kind, peer_rank
     operation.is_complete = operation.owns_memory = False
-    operation.address = operation.offset = operation.multicast_id = operation.owner = 0
+    operation.address = operation.offset = operation.multicast_id = 0
     operation.order = engine.serial
     operation.link = Link(0)
     operation.parent = operation.collective = Collective(0)
@@ -96,18 +91,8 @@ def _add_operation(engine: Engine) -> Operation:
         free(engine.operations)
         engine.operations = table
     operation = engine.operations[count] = Operation(allocate_zeros(_OPERATION_SIZE))
-    operation.table_index = count
     engine.operation_count = count + 1
     return operation
-
-
-@native
-def find_operation(engine: Engine, handle: int) -> Operation:
-    """Return 0 if the operation has been released."""
-    if not handle:
-        return Operation(0)
-    operation = engine.operations[handle & ((1 << _INDEX_BIT_COUNT) - 1)]
-    return operation if operation.handle == handle else Operation(0)
 
 
 @native
@@ -115,7 +100,7 @@ def release_operation(engine: Engine, operation: Operation) -> None:
     """`operation` is in no queue."""
     if operation.owns_memory:
         free(operation.address)
-    operation.kind, operation.handle = UNUSED, 0
+    operation.kind = UNUSED
     operation.next = engine.unused_operation
     engine.unused_operation = operation
 

@@ -17,8 +17,6 @@ BOOL, UINT8, INT32, INT64, FLOAT32, FLOAT64, COMPLEX64, COMPLEX128 = map(
     ELEMENT_TYPE_NAMES.index,
     ("bool", "uint8", "int32", "int64", "float32", "float64", "complex64", "complex128"),
 )
-# A multiple of the size of every item that has a kernel.
-KERNEL_ITEM_SIZE = 16
 # Results go through a tile on the stack, so that the loops vectorise if a result is an operand.
 _TILE_SIZE = 2048
 

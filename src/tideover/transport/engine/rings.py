@@ -169,7 +169,7 @@ def read_ring(engine: Engine, link: Link) -> bool:
         ring.own_read_count.value = ring.read_count
         fence_memory()
         if ring.peer_sleep_flag.value == AWAITS_SPACE:
-            _ring_doorbell(engine, ring)
+            _ring_doorbell(ring)
     return True
 
 
@@ -183,12 +183,11 @@ def wake_peers(engine: Engine) -> None:
     while ring:
         ring.needs_wakeup = False
         if ring.peer_sleep_flag.value != AWAKE:
-            _ring_doorbell(engine, ring)
+            _ring_doorbell(ring)
         ring = ring.next_wakeup
 
 
 @native
-def _ring_doorbell(engine: Engine, ring: Ring) -> None:
+def _ring_doorbell(ring: Ring) -> None:
     ring.peer_sleep_flag.value = AWAKE
     eventfd_write(ring.peer_doorbell, 1)
-    engine.wake_count += 1

@@ -20,7 +20,6 @@ from tideover.transport.engine.rings import wake_peers
 from tideover.transport.engine.state import (
     ANY_SIZE,
     COLLECTIVE,
-    COMBINATION_EVENT,
     RECEIVE,
     RECENT_CALL_COUNT,
     TRUNCATION_ERROR,
@@ -74,22 +73,14 @@ def get_plan_key(algorithm: int, size_class: int, root: int) -> int:
 
 
 @native
-def count_calls(communicator: Communicator) -> int:
-    """Return the number of collective calls in this step."""
-    is_current = communicator.step_serial == communicator.engine.step_serial
-    return communicator.call_count if is_current else 0
-
-
-@native
 def begin_call(communicator: Communicator, call: int, call_size: int) -> Header:
-    """Number a collective call within its step. Return its header, valid for the next calls."""
+    """Number a collective call. Return its header, valid for the next calls."""
     engine = communicator.engine
     header = engine.recent_calls[engine.recent_call_count % RECENT_CALL_COUNT]
     engine.recent_call_count += 1
-    call_count = count_calls(communicator)
-    header.step, header.context = engine.step, communicator.context + 1
+    header.context, call_count = communicator.context + 1, communicator.call_count
+    communicator.call_count += 1
     header.tag, header.call, header.call_size = call_count & 0x7FFFFFFF, call, call_size
-    communicator.step_serial, communicator.call_count = engine.step_serial, call_count + 1
     return header
 
 
@@ -239,7 +230,6 @@ def _execute(engine: Engine, collective: Collective, instruction: Instruction) -
         )
     else:
         collective.next_ready, engine.combining = engine.combining, collective
-        engine.events |= COMBINATION_EVENT
         return False
     return True
 
@@ -249,19 +239,6 @@ def get_operand(collective: Collective, position: int) -> Block:
     """Return a block of the current instruction."""
     instruction = collective.plan.instructions[collective.instruction_index]
     return collective.blocks[instruction.blocks[position]]
-
-
-@native
-def finish_combination(engine: Engine, collective: Collective, address: int, size: int) -> None:
-    """Store the result that interpreted code has computed, and go on."""
-    result = get_operand(collective, 0)
-    if not result.is_fixed:
-        copy = _allocate_in(engine, collective.retained, collective.operation.header, size)
-        copy_bytes(copy, address, size)
-        address = copy
-    _store_block(engine, collective, result, address, size, engine.rank)
-    collective.instruction_index += 1
-    run_collective(engine, collective)
 
 
 @native

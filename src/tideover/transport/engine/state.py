@@ -6,7 +6,6 @@ from tideover.native.structures import (
     Inline,
     Int32,
     Int32Array,
-    PyObject,
     Structure,
     UInt32,
     get_size,
@@ -17,23 +16,21 @@ UNUSED, SEND, RECEIVE, UNEXPECTED_MESSAGE, COLLECTIVE = range(5)
 # The capacity of a receive that accepts any size, into memory that the engine allocates.
 ANY_SIZE = -1
 
-# The bits of `Engine.events`: what the engine needs interpreted code for.
+# The bits of `Engine.events`: what the engine needs the supervisor for.
 ERROR_EVENT, CONTROL_EVENT, CONNECTION_EVENT, LOST_LINK_EVENT = 1, 2, 4, 8
-COMBINATION_EVENT, SIGNAL_EVENT, BLOCKED_EVENT = 16, 32, 64
 
-LATE_MESSAGE_ERROR, MISMATCH_ERROR, TRUNCATION_ERROR = range(3)
+MISMATCH_ERROR, TRUNCATION_ERROR = range(2)
 RECENT_CALL_COUNT = 1024
 
 
 class Header(Structure):
     """Precedes each payload. `call` and `call_size` are the two words of a signature.
 
-    `stamp` is used only in a ring, where it publishes the slot.
+    `stamp` is used only in a ring, where it publishes the slot. Checkpoints hold these bytes.
     """
 
     stamp: Atomic[UInt32]
     tag: Int32
-    step: int
     context: int
     size: int
     call: int
@@ -55,20 +52,16 @@ class Operation(Structure):
     """A send, a receive or a collective in progress. The memory is reused, and never freed.
 
     Attributes:
-        handle: Differs from that of every earlier operation, and is 0 while this is unused.
         header: Matching replaces a receive's wildcards, and sets its size.
         peer_rank: The world rank of the destination or the source.
         offset: The bytes that have moved. A send to a socket counts its header too.
         order: The position among all posted receives and unexpected messages.
         link: Carries the rest of a partly received payload.
-        owner: Keeps the buffers alive. Only `bindings` uses it.
         parent: The collective that started this send or receive, for `instruction`.
         multicast_id: Equal and not 0 in sends of one payload, which share its copy.
     """
 
     next: "Operation"
-    handle: int
-    table_index: int
     kind: int
     is_complete: bool
     owns_memory: bool
@@ -79,7 +72,6 @@ class Operation(Structure):
     offset: int
     order: int
     link: "Link"
-    owner: PyObject
     parent: "Collective"
     instruction: "Instruction"
     multicast_id: int
@@ -164,9 +156,6 @@ class Peer(Structure):
     receive_count: int
     send_link: Link
     receive_link: Link
-    sent_count: int
-    matched_count: int
-    arrived_count: int
     byte_balance: int
 
 
@@ -305,33 +294,18 @@ class Engine(Structure):
     """One rank's transport.
 
     Attributes:
-        serve_events: Gets the handle of the awaited operation, and handles `events`.
-        step_serial: Rises with every step, also a repeated one.
-        allows_fast_calls: False while calls are recorded or replayed.
-        accepts_long_messages: A message that its receive's buffer cannot hold is no error, and is
-            received as with `ANY_SIZE`.
-        open_count: The receives and collectives that the program has started and not completed.
-        finished_sends: Complete sends whose `owner` is not yet released.
+        finished_sends: Complete sends that no collective has started.
         acknowledgements: Sends that matching has created, and that are not yet started.
+        has_backlog: A link has one.
         ready: Collectives whose sends and receives have all completed.
-        combining: Collectives that wait for interpreted code to combine two blocks.
-        recent_calls: The headers of this step's newest collective calls, for error messages.
-        idle_start_time: When the running wait last moved a byte, or 0.
-        is_draining: The running wait reads every link, not only those with a posted receive.
+        combining: Collectives that wait for the data plane to combine two blocks.
+        recent_calls: The headers of the newest collective calls, for error messages.
         poll_time: A wait polls for this long before it sleeps.
         blocked_time: A wait that moves no byte for this long is reported.
-        wake_count: How often this process has written to a doorbell.
-        sent_bytes: The bytes of the messages sent since `rank.flow_control` has reset this.
     """
 
-    serve_events: PyObject
-    thread_id: int
     rank: int
-    step: int
-    step_serial: int
     events: int
-    allows_fast_calls: bool
-    accepts_long_messages: bool
     has_backlog: bool
     peers: Peers
     first_peer: Peer
@@ -340,7 +314,6 @@ class Engine(Structure):
     socket_links: Link
     wildcard_receives: Inline[Queue]
     unexpected_count: int
-    open_count: int
     serial: int
     operations: Operations
     operation_count: int
@@ -357,13 +330,9 @@ class Engine(Structure):
     doorbell: int
     epoll_descriptor: int
     staging: int
-    idle_start_time: int
-    is_draining: bool
     poll_time: int
     blocked_time: int
     policy: Inline[PollingPolicy]
-    wake_count: int
-    sent_bytes: int
     error: Inline[Error]
 
 
@@ -372,8 +341,7 @@ class Communicator(Structure):
 
     Attributes:
         members: The world ranks, or 0 if they are `first_member + stride * rank`.
-        call_count: The collective calls in the step `step_serial`.
-        plans: A dictionary by `get_plan_key`.
+        call_count: The collective calls so far.
         flag: The buffer of a barrier.
     """
 
@@ -384,9 +352,7 @@ class Communicator(Structure):
     members: Int32Array
     first_member: int
     stride: int
-    step_serial: int
     call_count: int
-    plans: PyObject
     flag: int
 
 

@@ -1,21 +1,15 @@
-"""Waits for operations: spins, then yields the core, then sleeps. See journal/transport.md."""
-
-from errno import EINTR
+"""The parts of a wait: it spins, yields the core, then sleeps. See journal/transport.md."""
 
 from tideover.native.functions import (
     allocate_on_stack,
     fence_memory,
     native,
-    pause_processor,
 )
 from tideover.native.libc import (
     EPOLL_DATA_OFFSET,
     EPOLL_EVENT_SIZE,
     epoll_wait,
     eventfd_read,
-    get_errno,
-    get_nanoseconds,
-    sched_yield,
 )
 from tideover.native.structures import Int64Array
 from tideover.transport.engine.messaging import (
@@ -32,12 +26,9 @@ from tideover.transport.engine.sockets import (
     watch_for_space,
 )
 from tideover.transport.engine.state import (
-    BLOCKED_EVENT,
     CONTROL_EVENT,
-    SIGNAL_EVENT,
     Engine,
     Link,
-    Operation,
     PollingPolicy,
 )
 
@@ -105,17 +96,10 @@ def poll_links(engine: Engine, reads_all_links: bool) -> bool:
     if reads_all_links or engine.wildcard_receives.first:
         has_moved |= drain_rings(engine)
         if not has_moved:
-            has_moved = _poll_descriptors(engine, 0)
+            has_moved = _poll_descriptors(engine)
     has_moved |= bool(engine.ready)
     _finish_poll(engine)
     return has_moved
-
-
-@native
-def advance_collectives(engine: Engine) -> None:
-    """Move what a nonblocking collective can move at its start."""
-    while poll_links(engine, False):
-        pass
 
 
 @native
@@ -126,11 +110,9 @@ def _finish_poll(engine: Engine) -> None:
 
 
 @native
-def _poll_descriptors(engine: Engine, milliseconds: int) -> bool:
+def _poll_descriptors(engine: Engine) -> bool:
     events, has_moved = allocate_on_stack(_EVENTS_SIZE), False
-    count = epoll_wait(engine.epoll_descriptor, events, _MAX_EVENT_COUNT, milliseconds)
-    if count < 0 and get_errno() == EINTR:
-        engine.events |= SIGNAL_EVENT
+    count = epoll_wait(engine.epoll_descriptor, events, _MAX_EVENT_COUNT, 0)
     for index in range(count):
         key = Int64Array(events + index * EPOLL_EVENT_SIZE + EPOLL_DATA_OFFSET)[0]
         if key == CONTROL_KEY:
@@ -143,13 +125,6 @@ def _poll_descriptors(engine: Engine, milliseconds: int) -> bool:
 
 
 @native
-def sleep_until_event(engine: Engine, milliseconds: int) -> bool:
-    """Wait for one event of any kind, and return whether bytes moved. -1 is no timeout."""
-    has_moved = prepare_sleep(engine)
-    return finish_sleep(engine, 0 if has_moved or engine.events else milliseconds, has_moved)
-
-
-@native
 def prepare_sleep(engine: Engine) -> bool:
     """Let every later event make the epoll set readable. Return whether bytes moved."""
     engine.sleep_flag.value = AWAITS_SPACE if _watch_full_links(engine) else AWAITS_MESSAGES
@@ -159,9 +134,9 @@ def prepare_sleep(engine: Engine) -> bool:
 
 
 @native
-def finish_sleep(engine: Engine, milliseconds: int, has_moved: bool) -> bool:
-    """Wait for the epoll set, and undo `prepare_sleep`. Return whether bytes moved, or had."""
-    has_moved |= _poll_descriptors(engine, milliseconds)
+def finish_sleep(engine: Engine, has_moved: bool) -> bool:
+    """Read the epoll set, and undo `prepare_sleep`. Return whether bytes moved, or had."""
+    has_moved |= _poll_descriptors(engine)
     engine.sleep_flag.value = AWAKE
     link = engine.socket_links
     while link:
@@ -169,8 +144,6 @@ def finish_sleep(engine: Engine, milliseconds: int, has_moved: bool) -> bool:
         link = link.next
     has_moved |= drain_rings(engine)
     has_moved |= poll_links(engine, False)
-    if has_moved:
-        engine.idle_start_time = 0
     return has_moved
 
 
@@ -185,52 +158,3 @@ def _watch_full_links(engine: Engine) -> bool:
             watch_for_space(engine, link, True)
         peer = peer.next_active
     return has_full_ring
-
-
-@native
-def begin_wait(engine: Engine) -> None:
-    engine.idle_start_time, engine.is_draining = 0, False
-
-
-@native
-def continue_wait(engine: Engine, operation: Operation, may_block: bool) -> bool:
-    """Return True once `operation` is complete, or once bytes have moved if it is 0.
-
-    Return False if there is an event. Without `may_block`, also return False instead of giving up
-    the core, and after a short time.
-    """
-    end_time, policy = 0, engine.policy
-    while not engine.events:
-        has_moved = poll_links(engine, engine.is_draining)
-        if operation.is_complete if operation else has_moved:
-            return True
-        now = get_nanoseconds()
-        if not end_time:
-            end_time = now + SPIN_TIME
-        if not may_block and now > end_time:
-            break
-        if has_moved:
-            engine.idle_start_time = 0
-            continue
-        if not engine.idle_start_time:
-            engine.idle_start_time = now
-            begin_idle_period(policy, now)
-        idle_time = now - engine.idle_start_time
-        engine.is_draining |= idle_time >= DRAIN_DELAY
-        pause = choose_pause(policy, now) if idle_time < engine.poll_time else SLEEP
-        if pause == SPIN:
-            pause_processor()
-        elif not may_block:
-            break
-        elif pause == YIELD:
-            sched_yield()
-            record_yield(policy, now, get_nanoseconds())
-        elif idle_time >= engine.blocked_time:
-            engine.events |= BLOCKED_EVENT
-        else:
-            has_moved = sleep_until_event(
-                engine, (engine.blocked_time - idle_time) // 1_000_000 + 1
-            )
-            if operation.is_complete if operation else has_moved:
-                return True
-    return False
