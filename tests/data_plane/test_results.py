@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 from tests.data_plane.harness import run_ranks
+from tests.harness.driver import COLLECTIVE_VARIABLES
 from tests.mpi.harness import MPICH_5, run_reference
-from tideover.rank.compiled.environment import COLLECTIVE_VARIABLES
 
 OPERATIONS = [sys.executable, Path(__file__).with_name("programs") / "operations.py"]
 
@@ -48,3 +48,8 @@ def test_pairwise_order_is_that_of_earlier_releases(group_size):
             sums = ((values[0] + values[1]) + (values[2] + values[3])) + values[4]
             part = sums[rank * count // 5 :][:10]
             assert line == f"{sums[:50].tobytes().hex()} {part.tobytes().hex()}"
+
+
+def test_kernels_of_the_pairwise_order_have_the_bits_of_numpy():
+    command = [sys.executable, OPERATIONS[1].with_name("kernels.py")]
+    assert run_ranks(command, 2, reduction_order="pairwise") == ["30\n"] * 2

@@ -1,8 +1,6 @@
-import asyncio
 import os
 
 from tideover.agent.logs.descriptions import describe_progress
-from tideover.agent.supervisor_messages import LinesPrinted
 from tideover.launcher.display import Display
 from tideover.protocol import history
 from tideover.protocol.status import JobStatus
@@ -10,7 +8,7 @@ from tideover.protocol.status import JobStatus
 
 def test_text_is_passed_on_unchanged(capfdbinary):
     display = Display()
-    asyncio.run(display.handle_lines(LinesPrinted(0, 1, 0, [b"[red]\xff", b""])))
+    display.show_output(b"[red]\xff\n\n")
     display.handle_entry(history.Problem(node_id="node-1", message="[/bold] is full"))
     display.handle_entry(history.NodeJoined(member_id="node-1"))
     display.close()
@@ -21,8 +19,8 @@ def test_closed_output_is_reported_once(capfd):
     reader, writer = os.pipe()
     os.close(reader)
     display = Display(writer)
-    for step in range(3):
-        asyncio.run(display.handle_lines(LinesPrinted(0, step, 0, [b"line"])))
+    for _ in range(3):
+        display.show_output(b"line\n")
     display.close()
     os.close(writer)
     assert capfd.readouterr().err.count("the job continues") == 1

@@ -228,14 +228,14 @@ def test_replacements_that_keep_crashing_fail_the_job():
 
 @pytest.mark.parametrize("is_standby", [False, True])
 def test_replacement_that_does_not_finish_its_load_moves_to_an_idle_node(is_standby):
-    job = ScriptedJob(step_timeout_seconds=5.0)
+    job = ScriptedJob()
     job.join("stuck")
     job.report_notice("node-3", 120) if is_standby else job.kill("node-3")
     job.run_round()
     job.report_instance("stuck", phase="loading")
     job.report_step("stuck", 0, is_awaited=True)
     job.join("healthy")
-    job.run_rounds(29)
+    job.run_rounds(19)
     assert job.directives["stuck"].instances
 
     job.run_rounds(1.5)

@@ -3,9 +3,7 @@ import types
 
 import pytest
 
-from tideover.agent.logs.lines import LineFilter
 from tideover.agent.logs.log_formatter import LogFormatter
-from tideover.agent.supervisor_messages import LinesPrinted
 from tideover.errors import CorruptDataError, StoreError
 from tideover.store import rank_logs
 from tideover.store.location import open_store
@@ -50,10 +48,10 @@ def test_batches_are_merged_by_time_and_repeats_are_dropped(log_store):
 def test_only_the_first_marker_of_a_rerun_resets_the_filter(log_store):
     marker_texts = [f"{rank_logs.RERUN_MARKER_PREFIX}{index}" for index in (3, 3, 6)]
     write_batch(log_store, OutputLines(1, 0, 7, 0, [b"first"]))
-    for index, line in enumerate([b"second", b"rollback", b"third"]):
+    for index, line in enumerate([b"first", b"first", b"third"]):
         write_batch(log_store, Marker(2 + index, marker_texts[index]))
         write_batch(log_store, OutputLines(2.5 + index, 0, 7, 0, [line]))
-    assert read_lines(log_store) == ["[rank 0] first", "[rank 0] second", "[rank 0] third"]
+    assert read_lines(log_store) == ["[rank 0] first", "[rank 0] first", "[rank 0] third"]
     assert len(read_lines(log_store, shows_repeats=True)) == 4
 
 
@@ -72,15 +70,6 @@ def test_lines_of_one_step_are_shown_once_if_the_clock_steps_back(log_store):
     write_batch(log_store, OutputLines(1, 0, 7, 1, [b"b"]))
     write_batch(log_store, OutputLines(6, 0, 7, 0, [b"a", b"b", b"c"]))
     assert read_lines(log_store) == ["[rank 0] b", "[rank 0] a", "[rank 0] c"]
-
-
-def test_live_filter_drops_repeats_after_its_database_was_full(monkeypatch):
-    monkeypatch.setattr("tideover.agent.logs.lines.MAX_DATABASE_BYTES", 16 << 10)
-    line_filter = LineFilter()
-    messages = [LinesPrinted(0, step, 0, [b"a"]) for step in range(10_000)]
-    assert all(map(line_filter.filter, messages))
-    assert not any(map(line_filter.filter, messages))
-    assert line_filter.filter(LinesPrinted(0, 9999, 0, [b"a", b"b"])) == [b"b"]
 
 
 def test_follower_yields_each_record_once(log_store):

@@ -371,7 +371,8 @@ class Agent:
                 ),
             )
             failure_count = max(self._context.store_failure_counts.values(), default=None)
-            samples = self._ranks.sample(self._resources.activity.is_computing(time.monotonic()))
+            uses_cpu = self._resources.activity.is_computing(time.monotonic())
+            samples = self._ranks.sample(uses_cpu or failure_count is not None)
             self._submit(events.Sampled(samples, measurements, failure_count))
             sample_count = 8 if self._node.coordinator else member_sample_count
             await self._ticker.wait(parameters.heartbeat_seconds / sample_count)

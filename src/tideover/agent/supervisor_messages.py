@@ -3,10 +3,14 @@
 The end of the stream tells the agent that the launcher is gone, and it kills its process group.
 """
 
+import time
+
 import msgspec
 
 from tideover.protocol.history import AnyEntry, Phase
+from tideover.protocol.identifiers import Epoch
 from tideover.protocol.status import JobStatus
+from tideover.store.rank_logs import OutputLines
 
 
 class SupervisorMessage(msgspec.Struct, frozen=True, tag=True):
@@ -20,15 +24,16 @@ class EntryRecorded(SupervisorMessage, frozen=True):
 
 
 class LinesPrinted(SupervisorMessage, frozen=True):
-    """Consecutive whole lines, without line ends, that `rank` printed in `step`.
-
-    Set-up is step -1. `first_index` counts the lines that the rank printed earlier in that step.
-    """
+    """Consecutive whole lines, without line ends. `first_index` counts the rank's earlier lines."""
 
     rank: int
-    step: int
+    generation: Epoch
     first_index: int
     lines: list[bytes]
+
+    def create_record(self) -> OutputLines:
+        """Return the lines as a log has them."""
+        return OutputLines(time.time(), self.rank, 0, self.first_index, self.lines, self.generation)
 
 
 class LinesBatch(SupervisorMessage, frozen=True):

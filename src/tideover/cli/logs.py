@@ -66,7 +66,7 @@ def show_logs(
                 output.flush()
             else:
                 output.write(formatter.format_record(record))
-        output.write(formatter.format_partial_lines())
+        output.write(formatter.format_partial_lines() + formatter.format_gaps())
     reader.check_batches()
 
 

@@ -12,8 +12,7 @@ from rich.segment import Segment, Segments
 
 from tideover.agent.logs.descriptions import describe_entry, describe_progress
 from tideover.agent.logs.line_writer import LineWriter, write_all
-from tideover.agent.logs.lines import LineFilter
-from tideover.agent.supervisor_messages import ErrorTextPrinted, LinesPrinted
+from tideover.agent.supervisor_messages import ErrorTextPrinted
 from tideover.launcher.cluster import Observer
 from tideover.protocol import history
 from tideover.protocol.status import JobStatus
@@ -35,7 +34,6 @@ class Display(Observer):
         describe_status: Callable[[JobStatus], str] = describe_progress,
     ) -> None:
         self._describe_status = describe_status
-        self._line_filter = LineFilter()
         self._progress_line_time = time.monotonic()
         self._partial_error_lines: dict[int, bytes] = {}
         self._has_started = False
@@ -95,9 +93,9 @@ class Display(Observer):
             self._progress_line_time = time.monotonic()
             self.show_message(self._describe_status(status))
 
-    async def handle_lines(self, *batch: LinesPrinted) -> None:
-        lines = [line for item in batch for line in self._line_filter.filter(item)]
-        self._output.add(b"\n".join([*lines, b""]))
+    def show_output(self, data: bytes) -> None:
+        """Show lines of the ranks' standard output."""
+        self._output.add(data)
 
     async def handle_error_text(self, text: ErrorTextPrinted) -> None:
         data = text.text

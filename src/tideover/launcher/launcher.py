@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from tideover.admin.client import JobClient
 from tideover.agent.logs.descriptions import describe_progress
+from tideover.agent.logs.line_printer import LinePrinter
 from tideover.agent.logs.log_recorder import LogRecorder
 from tideover.agent.settings import NodeSettings
 from tideover.agent.startup.cpu_features import probe_cpu_features
@@ -114,6 +115,8 @@ async def _run_cluster(
         job = JobClient(store, None).job
         log_recorder = LogRecorder(store, job.job_id, writer_count=1)
         stack.push_async_callback(log_recorder.flush)
+        printer = LinePrinter(display.show_output, store, job.job_id, job.rank_count)
+        stack.push_async_callback(printer.flush)
         read_outcome = functools.partial(_read_outcome, CommitLog(store), node.start_index or 0)
         store_environment = settings.get_store_environment(len(os.sched_getaffinity(0)))
         cluster = Cluster(
@@ -122,7 +125,7 @@ async def _run_cluster(
             first_index,
             [
                 recorder,
-                LogObserver(log_recorder),
+                LogObserver(log_recorder, printer),
                 display,
                 FaultInjector(store_process),
                 *observers,

@@ -1,5 +1,6 @@
-"""Writes what the ranks of a local cluster print to their logs in the store."""
+"""Writes what the ranks of a local cluster print to their logs, and prints each line once."""
 
+from tideover.agent.logs.line_printer import LinePrinter
 from tideover.agent.logs.log_recorder import LogRecorder
 from tideover.agent.supervisor_messages import ErrorTextPrinted, LinesPrinted
 from tideover.launcher.cluster import Cluster, Observer
@@ -9,7 +10,8 @@ from tideover.protocol import history
 class LogObserver(Observer):
     """The launcher is the job's only writer, so the loss of a node loses no line."""
 
-    def __init__(self, recorder: LogRecorder) -> None:
+    def __init__(self, recorder: LogRecorder, printer: LinePrinter) -> None:
+        self._printer = printer
         self._recorder = recorder
 
     def handle_start(self, cluster: Cluster) -> None:
@@ -20,6 +22,7 @@ class LogObserver(Observer):
 
     async def handle_lines(self, *batch: LinesPrinted) -> None:
         for lines in batch:
+            self._printer.add_lines(lines)
             self._recorder.add_lines(lines)
 
     async def handle_error_text(self, text: ErrorTextPrinted) -> None:

@@ -107,6 +107,13 @@ class MpiService:
         """Return the process of each rank that has attached the engine."""
         return [rank.owner.pid for rank in self._ranks.values() if rank.owner is not None]
 
+    def describe_threads(self, rank: int) -> tuple[int, int] | None:
+        """Return the rank's pid and how many of its threads poll for MPI, if any may call MPI."""
+        owner = self._ranks[rank].owner
+        if owner is None or not self._ranks[rank].control_plane.allows_all_threads():
+            return None
+        return owner.pid, 1 + bool(owner.plane.window_count)
+
     def get_status(self) -> MpiStatus:
         ranks = self._ranks.values()
         return MpiStatus(

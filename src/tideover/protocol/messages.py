@@ -314,7 +314,7 @@ class Progress(Value, frozen=True):
         is_stopped: A cut, a hold or a pause has frozen the ranks.
         is_awaited: The sandbox owes an answer, such as that to a load or a capture.
         traffic: Given only after all ranks have been blocked or frozen for a while.
-        is_computing: The node's processes have recently used CPU time.
+        is_computing: The node's processes have recently used CPU time, or wait for the store.
         step_count: The job's number of steps, if the program has announced it.
     """
 

@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 
 from tideover.errors import CorruptDataError
+from tideover.protocol.identifiers import NO_EPOCH, Epoch
 from tideover.store.base import Store
 from tideover.store.rank_log_merger import (
     MERGED_PREFIX,
@@ -47,12 +48,16 @@ class _Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class OutputLines(_Record, frozen=True, tag=0):
-    """Whole lines of standard output. `first_index` counts the earlier lines of `step`."""
+    """Whole lines of standard output. `first_index` counts the rank's earlier lines.
+
+    In formats 1 and 2 it counts only those of `step`, and there is no generation. Now `step` is 0.
+    """
 
     rank: int
     step: int
     first_index: int
     lines: list[bytes]
+    generation: Epoch = NO_EPOCH
 
 
 class ErrorText(_Record, frozen=True, tag=1):
@@ -279,6 +284,12 @@ def list_expired_directories(store: Store, job_id: str, end_time: float) -> list
     return [
         f"{prefix}/{item}" for item in _list_minutes(store, prefix) if item + 1 <= end_time / 60
     ]
+
+
+def find_recent_start_time(store: Store, job_id: str, minute_count: int) -> float:
+    """Return the start of the last `minute_count` minutes in which a batch was written."""
+    minutes = sorted(_list_minutes(store, _get_prefix(job_id)))
+    return 60.0 * minutes[-minute_count] if len(minutes) > minute_count else 0.0
 
 
 def _estimate_size(record: LogRecord) -> int:

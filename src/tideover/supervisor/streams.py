@@ -1,7 +1,7 @@
 """A rank's standard output and standard error: pipes that the supervisor reads.
 
-A line's index counts the rank's lines since its launch, and is part of the checkpoint. So a line
-that a rollback repeats has the same index, and the agent's reporter passes it once.
+A line's index counts the rank's lines since its launch, and is part of the checkpoint. So the
+first index after a rollback tells which printed lines it has undone.
 """
 
 import fcntl

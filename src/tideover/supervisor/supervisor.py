@@ -20,6 +20,7 @@ from tideover.mpi.settings import MpiSettings
 from tideover.protocol.steps import Stage, get_stage, get_step
 from tideover.sandbox.sandbox import Sandbox
 from tideover.supervisor import messages
+from tideover.supervisor.blocked_calls import BlockedCalls
 from tideover.supervisor.cut import GroupCut
 from tideover.supervisor.pieces import GroupReader, GroupState
 from tideover.supervisor.ranks import RankTrees
@@ -58,6 +59,7 @@ class Supervisor:
         self._mpi = MpiService(mpi_settings, self)
         self._trees = RankTrees(settings, state, sandbox, self._mpi, self._words, self._send)
         self._cut = GroupCut(settings, self._trees, self._mpi, self._words, self._send)
+        self._blocked_calls = BlockedCalls(self._mpi, self._send)
         self._reported_ranks: set[int] = set()
         self._change_count = 0
 
@@ -80,7 +82,7 @@ class Supervisor:
     def report_blocked(self, rank: int, description: str | None) -> None:
         if description and description.startswith("MPI_Finalize"):  # As after an exception.
             description += self._quote_last_error(rank)
-        self._send(messages.Blocked(rank, description))
+        self._blocked_calls.set_call(rank, description)
 
     def report_boundary(self, rank: int, step: int) -> None:
         self._cut.note_boundary(rank, step)
@@ -113,11 +115,14 @@ class Supervisor:
         for descriptor in handlers:
             selector.register(descriptor, selectors.EVENT_READ)
         while True:
-            due_time = min(self._trees.binding.due_time, self._cut.due_time)
+            due_time = min(
+                self._trees.binding.due_time, self._cut.due_time, self._blocked_calls.due_time
+            )
             timeout_seconds = None if due_time == math.inf else due_time - time.monotonic()
             for key, _ in selector.select(timeout_seconds):
                 handlers[key.fd]()
             self._trees.binding.update()
+            self._blocked_calls.update(is_frozen=self._trees.is_frozen)
             self._report_exits()
             self._cut.update(is_final=len(self._reported_ranks) == len(self._trees.root_pids))
 

@@ -35,7 +35,7 @@ class LogRecorder:
 
     def add_lines(self, lines: LinesPrinted) -> None:
         """Record a rank's standard output, repeats included."""
-        self._add(OutputLines(time.time(), lines.rank, lines.step, lines.first_index, lines.lines))
+        self._add(lines.create_record())
 
     def add_error_text(self, text: ErrorTextPrinted) -> None:
         """Record a rank's standard error."""

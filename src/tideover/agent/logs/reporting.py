@@ -15,8 +15,8 @@ import msgspec
 from tideover.agent import supervisor_messages as messages
 from tideover.agent.context import NodeContext
 from tideover.agent.logs.descriptions import describe_entry
+from tideover.agent.logs.line_printer import LinePrinter
 from tideover.agent.logs.line_writer import LineWriter, write_all
-from tideover.agent.logs.lines import LineFilter
 from tideover.agent.logs.log_recorder import LogRecorder
 from tideover.connections.framing import encode_frame, receive_frame_blocking
 from tideover.errors import StoreError
@@ -165,8 +165,8 @@ class StandaloneReporter:
         self._writer = EventLogWriter(store, node_id, job.job_id)
         self._logs = LogRecorder(store, job.job_id, job.group_count)
         self.logs: LogRecorder | None = self._logs
-        self._filter = LineFilter()
         self._output = LineWriter(functools.partial(write_all, sys.stdout.fileno()))
+        self._printer = LinePrinter(self._output.add, store, job.job_id, job.group_size)
         self._messages = LineWriter(functools.partial(write_all, sys.stderr.fileno()))
 
     def record(self, entry: AnyEntry) -> None:
@@ -179,8 +179,8 @@ class StandaloneReporter:
         return False
 
     def print_lines(self, lines: messages.LinesPrinted) -> None:
+        self._printer.add_lines(lines)
         self._logs.add_lines(lines)
-        self._output.add(b"\n".join([*self._filter.filter(lines), b""]))
 
     def flush_lines(self) -> None:
         pass
@@ -202,7 +202,7 @@ class StandaloneReporter:
 
     async def flush(self) -> None:
         try:
-            await asyncio.gather(self._flush_events(), self._logs.flush())
+            await asyncio.gather(self._flush_events(), self._logs.flush(), self._printer.flush())
         finally:
             self._output.close()
             self._messages.close()

@@ -24,7 +24,7 @@ from tideover.agent.sandboxes.step_timer import StepTimer
 from tideover.agent.supervisor_messages import ErrorTextPrinted, LinesPrinted
 from tideover.errors import CorruptDataError
 from tideover.protocol import events, instructions
-from tideover.protocol.identifiers import Epoch
+from tideover.protocol.identifiers import NO_EPOCH, Epoch
 from tideover.protocol.messages import Failure, Plan, Progress
 from tideover.protocol.steps import Stage, get_stage, get_step
 from tideover.supervisor import messages
@@ -61,6 +61,7 @@ class SandboxInstance:
         self.files = FileService(context, self.instance_id, self.group, plan, self._fail)
         self.cuts = SandboxCuts(context, self.instance_id, self.limit, self._send, self._fail)
         self._timer = StepTimer()
+        self._generation = NO_EPOCH  # The last one that the ranks have run in.
         self._incarnation: Incarnation | None = None
         self._is_stopped = self._has_failed = False
         self._block_count, self._sampled_word, self._active_at = 0, 0, time.monotonic()
@@ -158,6 +159,7 @@ class SandboxInstance:
         if generation != self.links.generation:
             self.links.attach(generation, [])
             self.files.attach(generation)
+        self._generation = generation
         self.links.reconnect()
         self.cuts.resume()
         self._report_end()
@@ -227,7 +229,9 @@ class SandboxInstance:
     def _handle_event(self, event: messages.Event) -> None:
         match event:
             case messages.LinesRead():
-                self._print_lines(LinesPrinted(event.rank, 0, event.first_index, event.lines))
+                self._print_lines(
+                    LinesPrinted(event.rank, self._generation, event.first_index, event.lines)
+                )
             case messages.ErrorTextRead():
                 self._print_error_text(ErrorTextPrinted(event.rank, event.text))
             case messages.ConnectionRequest():

@@ -122,13 +122,13 @@ class Instances:
         self._context.cache.local_groups = {item.group for item in self.instances.values()}
         self._announce_change()
 
-    def sample(self, uses_cpu: bool) -> tuple[Progress, ...]:
+    def sample(self, is_working: bool) -> tuple[Progress, ...]:
         """Return where the ranks are."""
         samples = []
         previous, self._stalled_since = self._stalled_since, {}
         for instance in self.instances.values():
             progress = instance.sample()
-            progress = replace(progress, is_computing=uses_cpu and progress.is_active)
+            progress = replace(progress, is_computing=is_working and progress.is_active)
             samples.append(progress)
             self._record_step(instance, progress)
             if progress.busy_ranks and progress.stage in (Stage.SETUP, Stage.STEPS):

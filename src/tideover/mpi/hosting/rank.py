@@ -46,7 +46,7 @@ class Rank:
         channels: GroupChannels,
         host: MpiHost,
     ) -> None:
-        self._settings, self.rank, self._control_plane = settings, rank, control_plane
+        self._settings, self.rank, self.control_plane = settings, rank, control_plane
         self._channels, self._host = channels, host
         self.processes: list[Process] = []
         self.owner: Process | None = None
@@ -86,7 +86,7 @@ class Rank:
 
     def _add_process(self, identity: tuple[int, int, int], is_owner: bool) -> Process:
         settings, channels = self._settings, self._channels
-        process = Process(settings, self.rank, self._control_plane, identity, is_owner)
+        process = Process(settings, self.rank, self.control_plane, identity, is_owner)
         self.processes.append(process)
         if not is_owner:
             return process
@@ -197,12 +197,12 @@ class Rank:
     def _run_handler(self, process: Process, stage: Stage, kind: int) -> calls.Outcome:
         try:
             if kind == constants.CALL_REQUEST:
-                return self._control_plane.handle_call(stage)
+                return self.control_plane.handle_call(stage)
             error_class, text = messages.describe_error(process.plane)
             if stage.is_nested:
                 return error_class
             communicator = process.plane.error_communicator
-            return self._control_plane.handle_error(stage, error_class, communicator, text)
+            return self.control_plane.handle_error(stage, error_class, communicator, text)
         except ProcessLookupError:
             raise
         except OSError as error:
@@ -261,13 +261,13 @@ class Rank:
         backlogs = self.backlogs.save(self.engine, layout, channel_memory, ranks, self.rank)
         has_exited = self.is_initialized and not any(item.engine for item in processes)
         return SavedRank(
-            *flags, self._control_plane.save(), processes, {} if has_exited else backlogs
+            *flags, self.control_plane.save(), processes, {} if has_exited else backlogs
         )
 
     def restore(self, saved: SavedRank) -> None:
         self.is_initialized, self.is_finalized = saved.is_initialized, saved.is_finalized
         self._is_finalizing = saved.is_finalizing
-        self._control_plane.restore(saved.tables)
+        self.control_plane.restore(saved.tables)
         for peer_rank, data in saved.backlogs.items():
             self.backlogs.pending[peer_rank] += data
         for item in saved.processes:

@@ -111,6 +111,9 @@ class RankControlPlane:
             return None
         return describe_map(datatype.type_map)
 
+    def allows_all_threads(self) -> bool:
+        return self._tables.allows_all_threads
+
     def describe_operation(self, handle: int) -> OperationDescriptor | None:
         operation = self._tables.operations.get(handle)
         if operation is None or not operation.function:

@@ -23,6 +23,7 @@ def initialize_threads(
     check_argument(tables.thread_level is None, "MPI is initialized already.", ErrorClass.OTHER)
     levels = [context.integers[name] for name in _THREAD_LEVELS]
     tables.thread_level = next((level for level in levels if level >= required_level), levels[-1])
+    tables.allows_all_threads = tables.thread_level == levels[-1]
     tables.main_thread, tables.application_index = thread, application_index
     context.call.invalidate(0)
     return tables.thread_level

@@ -211,6 +211,7 @@ class Tables(Struct, omit_defaults=True):
 
     version: int
     thread_level: int | None = None
+    allows_all_threads: bool = False
     main_thread: int = 0
     application_index: int = 0
     is_finalized: bool = False

@@ -26,6 +26,8 @@ MAX_ATTEMPTS = 3
 MAX_ATTEMPTS_WITHOUT_COMMIT = 6
 # Set-up, the code after job.run, a load and a capture may take this many step timeouts.
 OUTSIDE_STEP_TIMEOUTS = 6
+# A load that uses neither the CPU nor the store moves to a spare after at least this time.
+MIN_IDLE_LOAD_SECONDS = 20.0
 # A link's failures count together if they are at most this many failure timeouts apart.
 LINK_MEMORY_TIMEOUTS = 10
 # After this many failure timeouts every node has confirmed its sample, or has been removed.
@@ -213,6 +215,8 @@ class Failures:
         now, is_fixed = self._environment.now, self._environment.parameters.is_step_timeout_fixed
         elapsed_seconds, self._sampled_at = max(0.0, now - self._sampled_at), now
         previous, self._busy_seconds = self._busy_seconds, {}
+        failure_timeout = self._environment.parameters.failure_timeout_seconds
+        idle_timeout = max(MIN_IDLE_LOAD_SECONDS, STALL_TIMEOUTS * failure_timeout)
         for group, route in self._hosts.list_all_routes():
             instance = self._members.get_instance(route)
             progress = self._members.get_progress(route)
@@ -223,10 +227,13 @@ class Failures:
                 marker: object = (route.instance_id, instance.phase, instance.cut)
                 seconds = previous.get(marker, -elapsed_seconds) + elapsed_seconds
                 self._busy_seconds[marker] = seconds
-                if seconds > OUTSIDE_STEP_TIMEOUTS * timeout:
-                    message = f"the sandbox of group {group} has not answered for {seconds:.0f} s"
-                    if self._evict_stuck_node(route.node_id, message):
-                        return
+                reason = f"the sandbox of group {group} has not answered for {seconds:.0f} s"
+                is_overdue = seconds > OUTSIDE_STEP_TIMEOUTS * timeout
+                is_idle = instance.phase == "loading" and not progress.is_computing
+                is_stuck = is_overdue or (is_idle and seconds > idle_timeout)
+                if is_stuck and self._evict_stuck_node(route.node_id, reason):
+                    return
+                message = reason if is_overdue else None
             if is_fixed and progress.busy_ranks and (progress.stage or progress.step):
                 marker = (route.instance_id, instance.generation, progress.stage, progress.step)
                 seconds = previous.get(marker, -elapsed_seconds)

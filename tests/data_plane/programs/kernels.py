@@ -1,7 +1,9 @@
-import numpy as np
-import pytest
+"""Prints each reduction kernel whose bits differ from NumPy's, and then the number of kernels."""
 
-from tideover.transport.engine.reductions import combine_buffers, has_kernel
+import numpy as np
+from mpi4py import MPI
+
+from tideover.transport.engine.reductions import has_kernel
 from tideover.transport.messages import ELEMENT_TYPE_NAMES, OperationCode
 
 OPERATIONS = {
@@ -15,7 +17,7 @@ OPERATIONS = {
     "BOR": np.bitwise_or,
 }
 KERNELS = [
-    (int(OperationCode[name]), function, type_name)
+    (name, function, type_name)
     for name, function in OPERATIONS.items()
     for element_type, type_name in enumerate(ELEMENT_TYPE_NAMES)
     if has_kernel(element_type, OperationCode[name])
@@ -38,18 +40,14 @@ def create_operands(type_name):
     return np.repeat(values, len(values)), np.tile(values, len(values))
 
 
-@pytest.mark.parametrize(("op", "function", "type_name"), KERNELS, ids=str)
-def test_kernel_has_the_bits_of_numpy(op, function, type_name):
-    element_type, (left, right) = ELEMENT_TYPE_NAMES.index(type_name), create_operands(type_name)
+for name, function, type_name in KERNELS:
+    left, right = create_operands(type_name)
     with np.errstate(all="ignore"):
         expected = function(left, right).astype(type_name)
-    for target_index in range(3):
-        arrays = [np.zeros_like(left), left.copy(), right.copy()]
-        addresses = [arrays[index].ctypes.data for index in (target_index, 1, 2)]
-        combine_buffers(element_type, op, *addresses, left.nbytes)
-        assert arrays[target_index].tobytes() == expected.tobytes()
-    for count in (1, 2, 7):
-        result = np.zeros_like(left)
-        addresses = [array.ctypes.data for array in (result, left[-count:], right[-count:])]
-        combine_buffers(element_type, op, *addresses, left[-count:].nbytes)
-        assert result.tobytes() == expected[-count:].tobytes() + bytes(left[count:].nbytes)
+    for count in (len(left), 1, 2, 7):
+        result = np.zeros_like(left[-count:])
+        own = (left, right)[MPI.COMM_WORLD.rank][-count:]
+        MPI.COMM_WORLD.Allreduce(own, result, getattr(MPI, name))
+        if result.tobytes() != expected[-count:].tobytes():
+            print(name, type_name, count)
+print(len(KERNELS))
