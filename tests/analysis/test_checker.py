@@ -151,7 +151,7 @@ def list_findings(verdicts):
     ("entry_type", "changes", "promise"),
     [
         (history.BundleHeld, {"digest": "other"}, "P1"),
-        (history.BundleReleased, {"time": 4.0}, "P1"),
+        (history.BundleReleased, {"time": 5.0}, "P1"),
         (history.Loaded, {"digest": "other"}, "P2"),
         (history.Resumed, {"position": "1-0-999"}, "P2"),
         (history.Captured, {"step": 999}, "P3"),

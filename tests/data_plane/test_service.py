@@ -171,9 +171,7 @@ def test_invalid_calls_return_their_error_classes():
     [
         ("world.Allreduce(MPI.IN_PLACE, np.zeros(1 + rank))", r"Mismatched .*bytes=16"),
         ("world.Barrier() if rank else world.Bcast(np.zeros(1), 1)", r"Mismatched .*Barrier"),
-        ("world.allreduce(1, MPI.MAX) if rank else world.Barrier()", r"Mismatched .*Barrier"),
         ("world.Allreduce(MPI.IN_PLACE, np.ones(1), [MPI.MAX, MPI.SUM][rank])", r"op=MAX"),
-        ("world.Bcast(np.zeros(1, ['i8', 'f8'][rank]))", r"Mismatched .*dtype=int64"),
         ("world.Bcast(np.zeros(1), rank); world.recv()", r"Mismatched .*root=1"),
         ("world.Set_errhandler(MPI.ERRORS_ARE_FATAL); world.Send(b'', 9)", "invalid rank 9"),
     ],

@@ -56,7 +56,7 @@ def test_set_up_a_long_step_and_the_epilogue_are_saved_where_they_are(sandbox_jo
     """
     add_program(sandbox_job, source)
     job, positions = sandbox_job.job, []
-    sandbox_job.start(2, 1, "--max-loss", "60s", "model.py")
+    sandbox_job.start(2, 1, "model.py")
     for index in range(3):
         sandbox_job.advance_to_gate(index)
         sandbox_job.commit()

@@ -40,24 +40,24 @@ def filter_records(records, line_filter=None):
     return [line for record in records for line in line_filter.filter(record)]
 
 
-@given(st.integers(), st.integers(0, 6))
-def test_deterministic_program_prints_what_an_uninterrupted_run_does(seed, rollback_count):
-    records, timeline = print_with_rollbacks(random.Random(seed), rollback_count, 0)
-    assert filter_records(records) == timeline
-
-
-@given(st.integers(), st.integers(0, 6), st.booleans())
-def test_lines_on_a_timer_neither_drop_nor_repeat_others(seed, rollback_count, is_shuffled):
-    generator = random.Random(seed)
-    records, timeline = print_with_rollbacks(generator, rollback_count, 0.4)
-    if is_shuffled:
-        generator.shuffle(records)
+@given(st.integers(), st.integers(0, 6), st.sampled_from([0, 0.4]))
+def test_results_are_printed_once_in_order_with_any_lines_on_a_timer(seed, count, probability):
+    records, timeline = print_with_rollbacks(random.Random(seed), count, probability)
     printed = filter_records(records)
     assert not Counter(timeline) - Counter(printed)
-    results, expected = (
-        [x for x in item if x.startswith(b"result")] for item in (printed, timeline)
-    )
-    assert (sorted(results) == sorted(expected)) if is_shuffled else (results == expected)
+    assert [line for line in printed if not line.startswith(b"timer")] == [
+        line for line in timeline if not line.startswith(b"timer")
+    ]
+
+
+@given(st.integers(), st.integers(0, 6), st.sampled_from([0, 0.4]))
+def test_records_in_any_order_lose_no_line(seed, count, probability):
+    generator = random.Random(seed)
+    records, timeline = print_with_rollbacks(generator, count, probability)
+    generator.shuffle(records)
+    printed = filter_records(records)
+    assert not Counter(timeline) - Counter(printed)
+    assert probability or sorted(printed) == sorted(timeline)
 
 
 def test_full_database_forgets_the_oldest_lines_and_loses_none(monkeypatch):

@@ -74,7 +74,7 @@ class CutProgress:
         """Start one, give it up, or make it an attempt."""
         checkpoints, is_stalled = self._checkpoints, self._update_stall()
         is_idle = not (checkpoints.attempt or checkpoints.hold or self._log.pending)
-        self._keep_limit()
+        self._keep_limit(is_stalled=is_stalled)
         if (cut := checkpoints.standing_cut) is not None:
             cut.collect_reports(self._map.list_instances(), self._environment.now)
             if cut.has_arrived and is_idle:
@@ -94,17 +94,18 @@ class CutProgress:
             return newest.stage == "collectives" and self._map.get_stage() > Stage.COLLECTIVES
         return newest.checkpoint_id != self._boundary_id
 
-    def _keep_limit(self) -> None:
+    def _keep_limit(self, *, is_stalled: bool) -> None:
         """Continue the limit of a cut that has just ended elsewhere, so that no rank passes it."""
         checkpoints, now = self._checkpoints, self._environment.now
         attempt = checkpoints.hold or checkpoints.attempt
         if attempt is None or attempt.captured_at != now or attempt.cut.has_arrived:
             return
-        label = attempt.cut.label
-        if label is not None and not label.is_boundary and label.stage != "epilogue":
-            self._followed_commit = (attempt.checkpoint_id, self._map.header.generation)
+        label, subject = attempt.cut.label, (attempt.checkpoint_id, self._map.header.generation)
+        is_due = label is not None and not label.is_boundary and label.stage != "epilogue"
+        if is_due and subject != self._followed_commit:
+            self._followed_commit = subject
             cut = replace(checkpoints.create_cut(), phase="approach", limit=attempt.cut.limit)
-            checkpoints.set_standing_cut(cut)
+            checkpoints.set_standing_cut(None if is_stalled else cut)
 
     def _is_boundary_overdue(self, attempt: Attempt) -> bool:
         now, costs = self._environment.now, self._costs.highest
