@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from tests.harness.builds import build_model
 from tests.harness.commands import (
     assert_equal_files,
     poll_until,
@@ -107,18 +108,19 @@ def test_node_of_deleted_job_cannot_overwrite_next_job(job, s3, has_fault):
 def test_node_of_discarded_job_does_not_overwrite_output(job, wake_signal):
     """NODE-5. A node is suspended in its final publication, until after a run with --fresh."""
     end = """
-    for index in range(100):
-        (output_directory / f"result_{{index}}.txt").write_text("{text}" * 3000)
+    for (int index = 0; index < 100; index++) {
+        sprintf(path, "result_%d.txt", index), file = fopen(path, "w");
+        for (int count = 0; count < 3000; count++) fprintf(file, "%d", VALUE + index);
+        fclose(file);
+    }
     """
-    job.write_program(end=end.format(text="old"), step_count=5)
-    agent = job.start_model_agent(
-        "--nodes", 1, "--flush-bandwidth", "100kB/s", "--skip-final-flush"
-    )
+    build_model(job, "c", 5, end=end, flags=["-DVALUE=100"])
+    agent = job.start_model_agent("--nodes", 1, "--flush-bandwidth", "100kB/s")
     is_publishing = poll_until(lambda: list(job.store_path.glob("job/output/result_*")))
     require_precondition(is_publishing, "the node publishes its final output")
     send_signal(processes := agent.list_processes(), signal.SIGSTOP)
 
-    job.write_program(end=end.format(text="new"), step_count=5)
+    build_model(job, "c", 5, end=end, flags=["-DVALUE=200"])
     expected = job.run_reference(rank_count=1)
     job.assert_output(job.start_model("--nodes", 1, *NO_SPARES, "--fresh"), expected)
     send_signal(processes, wake_signal)
