@@ -1,5 +1,6 @@
 """SIGTERM to every process of a node, as at a shutdown, does not change a program's result."""
 
+import os
 import signal
 import sys
 from textwrap import dedent
@@ -206,3 +207,34 @@ def test_rank_with_a_child_and_no_free_descriptor_reports_its_error(job):
     launcher = job.start_model("--spares", 0)
     assert launcher.wait() == 1
     assert "rank 0 failed in step 2" in launcher.stderr
+
+
+def test_children_can_be_terminated(job):
+    step = """
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        child = subprocess.Popen(["sleep", "600"])
+        child.send_signal(signal_number)
+        print(child.wait())
+    child = multiprocessing.get_context("fork").Process(target=time.sleep, args=(600,))
+    child.start()
+    child.terminate()
+    child.join()
+    print(child.exitcode)
+    """
+    job.write_program("import multiprocessing, signal, subprocess", step, step_count=2)
+    agent = job.start_model_agent("--nodes", 1)
+    assert agent.wait() == 0
+    assert agent.stdout.split() == ["-15", "-2", "-15"] * 2
+    assert "signal" not in agent.stderr
+
+
+def test_ctrl_c_in_the_terminal_of_an_agent_does_not_reach_children(job):
+    job.write_program(step=f'if step == 1: print(os.system("{WAIT}"))', step_count=2)
+    agent = job.start_model_agent("--nodes", 1)
+    job.wait_until(lambda: job.gates.arrivals, "the child")
+    os.killpg(agent.pid, signal.SIGINT)
+    assert agent.wait() == 75
+    job.gates.release()
+    agent = job.start_model_agent("--nodes", 1, "--run-id", "second")
+    assert agent.wait() == 0, agent.describe_result()
+    assert agent.stdout == "0\n"

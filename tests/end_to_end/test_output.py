@@ -2,11 +2,13 @@
 
 import fcntl
 import os
+import signal
 
 import pytest
 
 from tests.harness import gated_jobs as gated
 from tests.harness.commands import read_files
+from tideover.protocol import history
 
 ARGUMENTS = [*gated.FREQUENT_CHECKPOINTS, "--store-interval", "0.3s", gated.VARIED_MODEL]
 
@@ -110,3 +112,17 @@ def test_line_that_a_crash_interrupts_is_whole_and_ranks_may_exit_in_any_way(job
     expected_lines = {f"rank {rank} {ending}" for rank in range(4) for ending in endings}
     assert sorted(job.launcher.stdout.splitlines()) == sorted(expected_lines)
     assert "rank 1 step 3 ...\n" in job.launcher.stderr
+
+
+def test_overwritten_files_do_not_make_a_takeover_wait_for_the_store(job):
+    gated.start_gated(job, 2, 1, "--store-bandwidth", "1GB/s", *ARGUMENTS)
+    gated.wait_for_progress(job)
+    source = gated.find_node(gated.wait_for_progress(job), 1)
+    server = job.find_file_server()
+    server.suspend()
+    os.kill(source.pid, signal.SIGTERM)
+    job.wait_for_events(history.TakeoverFinished)
+    server.resume()
+    gated.wait_for_progress(job, source)
+
+    assert gated.finish_and_compare(job, 2, gated.VARIED_MODEL)["rollback_count"] == 0

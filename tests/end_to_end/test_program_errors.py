@@ -1,8 +1,10 @@
 """A faulty program ends in an error that names the cause, never in a stall or a wrong result."""
 
+import shutil
 import signal
 import textwrap
 
+import numpy as np
 import pytest
 
 from tests.harness import gated_jobs as gated
@@ -175,3 +177,28 @@ def test_state_that_does_not_fit_is_refused_with_the_numbers(job):
         prefix=create_disk_prefix(directory, "60m"),
     )
     assert_failure(job, ["does not fit", "MB", "--cache-memory"])
+
+
+@pytest.mark.parametrize("is_replaced", [True, False], ids=["replaced", "edited"])
+def test_changed_large_input_is_never_mixed_in(job, is_replaced):
+    """The file is too large for a copy in the store. The change is to a few unread values."""
+    path, values = job.directory / "wind.bin", np.ones(3_000_000)
+    values.tofile(path)
+    step = """
+    if step == 10: gate.pass_gate(comm)
+    state["u"] += np.fromfile("wind.bin", count=1, offset=8 * 100_000 * step)
+    """
+    job.write_program(step=step, step_count=20)
+    expected = job.run_reference()
+    launcher = job.start_model("--spares", 0, *gated.FREQUENT_CHECKPOINTS)
+    job.wait_for_status(lambda status: job.gates.arrivals and status.committed_step)
+
+    shutil.copy2(path, job.root / "original")
+    values[1_500_000:1_510_000] = 2
+    if is_replaced:
+        path.unlink()
+    values.tofile(path)
+    job.assert_output_or_error(launcher, expected, "wind.bin")
+
+    (job.root / "original").replace(path)
+    job.assert_output(job.start_model("--spares", 0), expected)

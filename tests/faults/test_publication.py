@@ -110,12 +110,12 @@ def test_node_of_discarded_job_does_not_overwrite_output(job, wake_signal):
     end = """
     for (int index = 0; index < 100; index++) {
         sprintf(path, "result_%d.txt", index), file = fopen(path, "w");
-        for (int count = 0; count < 3000; count++) fprintf(file, "%d", VALUE + index);
+        for (int count = 0; count < 12000; count++) fprintf(file, "%d", VALUE + index);
         fclose(file);
     }
     """
     build_model(job, "c", 5, end=end, flags=["-DVALUE=100"])
-    agent = job.start_model_agent("--nodes", 1, "--flush-bandwidth", "100kB/s")
+    agent = job.start_model_agent("--nodes", 1, "--flush-bandwidth", "400kB/s")
     is_publishing = poll_until(lambda: list(job.store_path.glob("job/output/result_*")))
     require_precondition(is_publishing, "the node publishes its final output")
     send_signal(processes := agent.list_processes(), signal.SIGSTOP)
