@@ -54,7 +54,7 @@ Four processes, 128 MiB each, in copies into pre-faulted memory. Measured on a s
 | Private tmpfs, `huge=always` | 1.1 | 1.1 | 0.02 | 2.2 |
 
 In the whole job, on an idle machine, a checkpoint added 5.0 to 7.0 copies with `/dev/shm` and 4.0 to 4.8
-with the private tmpfs ([figures](../docs/performance.md#compiled-models)). Overwriting in place needs models that do
+with the private tmpfs ([figures](performance-of-the-releases.md#compiled-models)). Overwriting in place needs models that do
 not truncate, and mixes two steps for one that appends. `huge=always` took 4 GB for 2,000 files of one
 byte. `within_size` is the default.
 

@@ -116,7 +116,7 @@ same kinds of faults for 50 steps, and checks its invariants. It models a node's
 
 ## Further runs
 
-[The manual](../docs/performance.md#node-count) has one job per size. These are measured too.
+[The manual](performance-of-the-releases.md#node-count) has one job per size. These are measured too.
 
 - A second 64 x 48 job passed with 42.4 GiB, cut agreements of 12 to 69 ms, takeover stalls of 185 to 267 ms and recoveries
   of 1.45 and 1.51 s. Its command took 187 s, of which 47 s were the uninterrupted run.

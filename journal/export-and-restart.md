@@ -104,7 +104,7 @@ are in italics, and those with `numpy.load` read the same arrays from one `.npz`
 | `export` | 0.47 (0.58) | 2.13 (2.40) | 11.99 (12.40) | 2.02 (2.15) |
 | *`numpy.load` and xarray's `to_netcdf`* | 0.67 (0.70) | 2.58 (2.72) | 19.03 (19.24) | 5.00 (5.76) |
 | `export --format npz` | 0.43 (0.58) | 2.44 (2.94) | 5.88 (6.14) | 0.89 (0.91) |
-| The [import](../docs/operations.md#the-import) of `--restart-from`, by one process | 0.31 (0.38) | 1.86 (1.87) | 6.73 (7.05) | 0.42 (0.47) |
+| The import of `--restart-from`, by one process | 0.31 (0.38) | 1.86 (1.87) | 6.73 (7.05) | 0.42 (0.47) |
 | *`cp -r` of the job, and `sync`* | 0.01 (0.01) | 1.10 (1.27) | 1.53 (1.58) | 0.02 (0.05) |
 
 At that rate one process exports the lab's 2.5 TB in about 40 minutes, if the store and the disk keep up (projected).

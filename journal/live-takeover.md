@@ -111,7 +111,7 @@ Measured on an AMD EPYC virtual machine.
 uv run python -m benchmarks.scatter_takeover 1MB 128MB
 ```
 
-A rank [records](../docs/communication.md#record-and-replay) what it receives in set-up. A state that rank 0 scatters therefore
+A rank records what it receives in set-up. A state that rank 0 scatters therefore
 takes more memory and is transferred twice in a takeover, and rank 0's replacement builds the whole array again. The benchmark
 reclaims rank 0's node and then the last node of 4 nodes x 2 ranks. The ranges cover three runs on 3 cores, none of which
 relaunched a rank.

@@ -10,7 +10,7 @@ for a reclaim that often does not come. It is instead a one-hour notice that is 
 minutes. A warned node still holds no copies and a warned spare exits, so a recommendation for a whole
 pool would send checkpoints to the store and churn spares. Hence it is a separate source,
 `aws-rebalance`, for fleets that span several pools. That cost is reasoned, not measured.
-It proved [worse](bug-core-32-rebalance-blocks-copies.md), and a recommendation is now a drain.
+It proved [worse](bugs/bug-core-32-rebalance-blocks-copies.md), and a recommendation is now a drain.
 
 **Google Cloud.** `preempted` has no deadline. `--notice` defaults to 120 s, but a default VM has only
 its 30 s shutdown period, so the source has its own option with the shorter default. Long polling would

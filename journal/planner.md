@@ -103,7 +103,7 @@ In `no-spare` with seed 2, all four nodes were hit within 9 s and the job starte
 
 ## Sensitivity
 
-Projected, with the commands of [the manual](../docs/performance.md#five-day-projections).
+Projected, with the commands of [the manual](performance-of-the-releases.md#five-day-projections).
 
 | One input changed, without communication overhead | Lab | Fleet |
 |---|---|---|

@@ -131,7 +131,7 @@ The recorder writes a new value to the store every second, and every machine rep
 
 - No later line that only this agent printed is stored.
 - At most four new values reached its machine between the line and the agent's end.
-- It was lost with its machine. The runs in this file also [accepted](bug-k43-changed-checks.md) an exit during a store outage.
+- It was lost with its machine. The runs in this file also [accepted](bugs/bug-k43-changed-checks.md) an exit during a store outage.
 
 On `891d59b` 248 lines were missing, from seven agents. All had a notice: five left while the store had no power, and two while its disk
 and their link were slow. No line was missing because of a worker's power loss or destruction. On `e65f9bd` 360 lines were missing, from
@@ -239,7 +239,7 @@ the audit expects it. A thread that waits for an event passes.
 fault interrupts the creating call, so that only some caches are filled, and was not built. The audit accepts one relaunch for each
 event that names the rollback's step and the step that filled the cache. A first version knew only step 4. A run with seed 406 on three
 nodes then reported a relaunch at step 84: a resume at step 84 had filled the cache again, and a revocation led back to step 84.
-The audit then derived that step from the last launch of all ranks. A [review](bug-k43-changed-checks.md) has since removed the exemption.
+The audit then derived that step from the last launch of all ranks. A [review](bugs/bug-k43-changed-checks.md) has since removed the exemption.
 
 **14.** SIGTERM was blocked only after the command line, NumPy and the CPU probe. The entry point now blocks it first, so that
 every later thread and the re-executed interpreter inherit the mask, and `import tideover` loads nothing. The same gap existed at the

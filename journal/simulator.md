@@ -182,7 +182,7 @@ Seeds 500,000 to 599,999 then ran on the mended code with no failure.
 
 ## Shared links and the time at risk
 
-[FLEET-1](bug-fleet-1-notice-to-both-holders.md) and [FLEET-2](bug-fleet-2-time-at-risk.md) added two invariants, and changed the timing of every seed with shared links.
+[FLEET-1](bugs/bug-fleet-1-notice-to-both-holders.md) and [FLEET-2](bugs/bug-fleet-2-time-at-risk.md) added two invariants, and changed the timing of every seed with shared links.
 
 | Seed | Cause |
 |---|---|

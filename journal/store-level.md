@@ -109,7 +109,7 @@ uv run python -m benchmarks.storm_simulation
 ```
 
 Each row is one run on 32 cores, with one rank per node. The 64 nodes have 14 MB each and the bandwidth limits of the
-[scaled lab](../docs/performance.md#time-lost), and keep every core busy. The 1,000 nodes have 0.5 MB each and sleep for most of a step, so they
+[scaled lab](performance-of-the-releases.md#time-lost), and keep every core busy. The 1,000 nodes have 0.5 MB each and sleep for most of a step, so they
 show the cost of the protocol but not that of the data. The slowdown compares the steps during each flush
 with those around it. Rows marked † ran with 64 concurrent uploads instead of today's 16.
 

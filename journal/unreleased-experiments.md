@@ -1,7 +1,7 @@
 # Experiments that are not in the product
 
 Commit `28aaeeb` tried several designs for speed, with a new package layout. It failed in CI
-([K41](bug-k41-import-observer.md)), had five regressions, and was not merged, so it is not in this repository. **None of these designs is in the product,** and
+([K41](bugs/bug-k41-import-observer.md)), had five regressions, and was not merged, so it is not in this repository. **None of these designs is in the product,** and
 none of these figures describes it. Most were measured on a loaded machine.
 
 | Design | Measured |

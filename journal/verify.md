@@ -92,7 +92,7 @@ set-ups in all. If the results differ, a third run adds 12 steps and one set-up.
 
 | Program | Ranks | Steps | Seconds |
 |---|---|---|---|
-| [`ring.py`](../docs/porting.md) | 2 | 750 to 1,024 | 12 to 13 |
+| `ring.py` | 2 | 750 to 1,024 | 12 to 13 |
 | The same without its accumulator, which needs the third run | 2 | | 18 to 22 |
 | `-m tideover.examples.stencil --steps 432000 --block-size 16` | 8 | 306 to 469 | 25 to 35 |
 | Steps that sleep for 1.5 s | 2 | 12 | 49 |

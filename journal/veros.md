@@ -90,7 +90,7 @@ first table; the rest was not isolated from the drift.
 
 To cancel the drift, the benchmark can keep both jobs alive and alternate them every few steps. That
 would hide an effect that needs many consecutive steps to build up, and it has no spare.
-[The manual](../docs/performance.md#veros) has those figures. On 4 cores of the shared machine the three cases with
+[The manual](performance-of-the-releases.md#veros) has those figures. On 4 cores of the shared machine the three cases with
 2 x 2 ranks gave 1.00 to 1.03, 1.01 to 1.05, and 1.03 to 1.06. Against plain Veros with parallel HDF5, the
 fairest peer for output, ACC gave 1.00, 1.02 and 1.05 there.
 

@@ -5,10 +5,18 @@ from pathlib import Path
 
 import typer.main
 
+from tests.harness.commands import PYTHON, read_files
 from tideover.cli.main import app
+from tideover.image.descriptors.kinds import KINDS
 
 ROOT = Path(__file__).parents[1]
-PAGES = [ROOT / "README.md", *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/*.md")]
+PAGES = [
+    ROOT / "README.md",
+    ROOT / "CHANGELOG.md",
+    ROOT / "CONTRIBUTING.md",
+    *ROOT.glob("docs/**/*.md"),
+    *ROOT.glob("journal/**/*.md"),
+]
 
 
 def list_options(command):
@@ -45,3 +53,19 @@ def test_relative_links_have_targets():
         if not has_target(page, link)
     ]
     assert broken_links == []
+
+
+def test_manual_lists_each_kind_of_descriptor():
+    text = (ROOT / "docs/programs.md").read_text()
+    assert [kind.name for kind in KINDS if kind.name not in text] == []
+
+
+def test_python_example_equals_mpiexec(job):
+    (source,) = re.findall(r"```python\n(.*?)```", (ROOT / "docs/python.md").read_text(), re.DOTALL)
+    (job.directory / "heat.py").write_text(source.replace("50_000", "30").replace("10_000", "20"))
+    expected = read_files(job.run_mpiexec(3, PYTHON, "heat.py") / "output")
+    job.start("--nodes", 3, "heat.py")
+    job.finish()
+
+    assert len(expected) == 6
+    assert job.read_output() == expected

@@ -1,7 +1,7 @@
 """The time at risk: for how long an instance's ranks have run since the newest commit's cut.
 
 Each agent measures it and pauses its own ranks, so the bound also holds without a coordinator.
-See journal/bug-fleet-2-time-at-risk.md.
+See journal/bugs/bug-fleet-2-time-at-risk.md.
 """
 
 # The rest of `max_loss_seconds` is for the rollback. Checkpoints aim at 80%.

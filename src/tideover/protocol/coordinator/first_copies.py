@@ -2,7 +2,7 @@
 
 Copies that share a link all end late, and a deadline can then take every one of them. So a node
 sends one first copy at a time and receives one at a time, and each holder sends a different bundle.
-See journal/bug-fleet-1-notice-to-both-holders.md.
+See journal/bugs/bug-fleet-1-notice-to-both-holders.md.
 """
 
 import math

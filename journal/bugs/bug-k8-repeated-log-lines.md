@@ -13,5 +13,5 @@ Found in the project's own records.
 - **Before the first commit** the offset of a rank's first append is such an attribute too, with the job's id.
 - **gfortran** opens a log like an input or a scratch file, so a substitute could discard data that the program needs. A Python rank's file now gets one once a step was seen to append to it. Before that nothing tells them apart, and a unit that stays open cannot be flushed or reopened.
 - **No fix is possible** for equal lines of two ranks, or for lines that differ in other text: the log does not show who wrote a line.
-- **Cost.** Up to three more calls to the monitor per checkpoint for a rank with such a log. Forwarded lines can be one checkpoint late. Still repeated: the cases in [the manual](../docs/files.md#logs).
+- **Cost.** Up to three more calls to the monitor per checkpoint for a rank with such a log. Forwarded lines can be one checkpoint late. Still repeated: the cases in the manual.
 - **Test.** `tests/rank/test_outside_logs.py` and `test_outside_logs_equal_those_of_mpiexec`.

@@ -7,4 +7,4 @@
 - **Cost.** One relaunch in that case.
 - **Test.** `test_communicator_cache_gets_second_key_after_takeover`.
 - **Still open.** A native handler without `SA_RESTART` can fail a native `open` with `EINTR`. Adding the flag would keep that handler from
-  ending a blocking call ([outside files](outside-files.md)). `test_handler_without_sa_restart_does_not_fail_native_open` is expected to fail.
+  ending a blocking call ([outside files](../outside-files.md)). `test_handler_without_sa_restart_does_not_fail_native_open` is expected to fail.
