@@ -49,7 +49,7 @@ class CutProgress:
     # What the last standing cut followed, and the checkpoint that it became.
     _followed_commit: object = None
     _boundary_id: str | None = None
-    _stall: tuple[object, float] | None = None
+    _stall: tuple[int, float] | None = None
 
     def advance_attempt(self) -> None:
         """Order the next phase of the attempt's cut, if the present one has ended."""
@@ -132,14 +132,13 @@ class CutProgress:
 
     def _update_stall(self) -> bool:
         """Return whether ranks have waited at the limit while the others took no step."""
-        now, cut = self._environment.now, self._checkpoints.get_cut()
-        samples = list(filter(None, self._map.list_samples())) if cut else []
-        if cut is None or not any(sample.is_at_limit for sample in samples):
+        now, samples = self._environment.now, list(filter(None, self._map.list_samples()))
+        if not any(sample.is_at_limit for sample in samples):
             self._stall = None
             return False
-        marker = (cut.limit, self._map.get_lowest_step())
-        if self._stall is None or self._stall[0] != marker:
-            self._stall = marker, now
+        step = self._map.get_lowest_step()
+        if self._stall is None or self._stall[0] != step:
+            self._stall = step, now
         parameters, seconds = self._environment.parameters, self._costs.highest.longest_step_seconds
         if any(sample.busy_ranks for sample in samples):
             seconds = max(2 * seconds, MIN_DECLARED_STEP_SECONDS)
