@@ -2,6 +2,7 @@
 
 import signal
 from contextlib import closing
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -37,6 +38,7 @@ def start_small_store(job):
     server = job.start_process(*UNSHARE, "sh", "-c", script, "sh", job.store_location, TIDEOVER)
     text = require_precondition(poll_until(server.stdout_path.read_text), "the server starts")
     job.store_location = text.split()[-1]
+    job.store_path = Path(f"/proc/{server.pid}/root{job.store_path}")
 
     def fill_store():
         (job.root / "store.fill").touch()

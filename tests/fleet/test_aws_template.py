@@ -122,8 +122,8 @@ def test_job_outlasts_a_notice_throttling_and_its_keys(job, account):
     assert account.read_log().count("email: ") == 1
     assert "email: [heat: finished]" in account.read_log()
     account.inject_fault("throttle?share=0")
-    account.run(f"aws s3 sync {BUCKET}/store/heat/output/ output/")
     expected_files, _ = gated.run_unprotected(job, 2, gated.VARIED_MODEL)
+    account.run(f"aws s3 sync {BUCKET}/store/heat/output/ output/")
     assert read_files(job.directory / "output") == expected_files
     gated.assert_no_step_repeated(job, 2)
 

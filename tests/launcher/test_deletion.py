@@ -129,10 +129,11 @@ def test_unreachable_job_is_deleted_only_after_long_silence(job, has_fault):
 
 @pytest.mark.parametrize("method", ["start_model_agent", "start_model"], ids=["agent", "control"])
 def test_importing_job_is_not_deleted(job, method):
+    """The download of one piece lasts longer than the silence that a deletion waits for."""
     job.write_program(setup='state["field"] = np.arange(1e6)', step_count=10)
     arguments = ("run", "--store", job.store_location, "--job", "source", "model.py", 0)
     require_success(job.start_process(TIDEOVER, *arguments), "the source finishes")
-    options = ("--listen", "127.0.0.1:0", "--bandwidth", "200kB/s")
+    options = ("--listen", "127.0.0.1:0", "--bandwidth", "1MB/s")
     server = job.start_process(TIDEOVER, "store", "serve", job.store_location, *options)
     match = poll_until(lambda: re.search(r"http://\S+", server.stdout))
     job.store_location = require_precondition(match, "the file server starts")[0]

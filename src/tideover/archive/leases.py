@@ -1,9 +1,12 @@
 """Leases on the tasks of an import. They only prevent wasted work, so two holders are harmless."""
 
+import contextlib
 import secrets
+import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 
+from tideover.errors import StoreError
 from tideover.store.base import Store
 from tideover.store.heartbeats import IMPORT_LEASE_DIRECTORY
 
@@ -55,6 +58,24 @@ class Leases:
     def renew(self, task: int | str) -> None:
         """Show that this process still works on the task."""
         self._store.put(self._get_key(task), secrets.token_hex().encode())
+
+    @contextlib.contextmanager
+    def show_activity(self, period_seconds: float) -> Iterator[None]:
+        """Keep a deletion from taking a slow transfer for silence. No lease is renewed by this."""
+
+        def write_periodically() -> None:
+            while not has_ended.wait(period_seconds):
+                with contextlib.suppress(StoreError):
+                    self.renew("activity")
+
+        has_ended = threading.Event()
+        thread = threading.Thread(target=write_periodically, daemon=True)
+        thread.start()
+        try:
+            yield
+        finally:
+            has_ended.set()
+            thread.join()
 
     def delete_all(self) -> None:
         """Also delete the leases of earlier attempts, which imported other checkpoints."""

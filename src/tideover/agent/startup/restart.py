@@ -140,7 +140,7 @@ def import_origin(
         if not leases.acquire("all", lambda: log.read(1) is not None):
             continue
         try:
-            with _naming_source(origin.job_name):
+            with _naming_source(origin.job_name), leases.show_activity(renewal_seconds):
                 _open_source(settings, origin).read_checkpoint(origin.step, import_checkpoint)
         except TideoverError:
             # Another node may have completed the import, after which the source may be deleted.
