@@ -22,9 +22,9 @@ open(f"result_{comm.rank}", "w").write(f"{comm.allreduce(1)} {os.environ.get('AP
         ((0, 3, 0), (3, 3, 1)),
         ((0, 0, 4), (8, 2, 4)),
         ((1, 0, 0), (1, 1, 1)),
-        ((7, 0, 0), (7, 2, 4)),
+        ((7, 2, 0), (7, 2, 4)),
         ((5081, 0, 48), (5081, 106, 48)),
-        ((8, 0, 0), (8, 2, 4)),
+        ((8, 0, 0), (8, 1, 8)),
         ((8, 4, 0), (8, 4, 2)),
         ((8, 0, 1), (8, 8, 1)),
         ((1000, 0, 0), (1000, 4, 250)),
@@ -118,7 +118,7 @@ def test_include_directory_names_its_upgrade_step(run_command):
 )
 def test_wrapper_script_gets_the_variables_of_mpiexec(job, names):
     script = "echo " + " ".join(f"${name}" for name in names)
-    launcher = job.start("-n", 3, "--spares", 0, "sh", "-c", script, PMI_RANK="7")
+    launcher = job.start("-n3", "--nodes=2", "--spares", 0, "sh", "-c", script, PMI_RANK="7")
     assert launcher.wait() == 0, launcher.stderr
     assert sorted(launcher.stdout.splitlines()) == ["0 3 0 2", "1 3 1 2", "2 3 0 1"]
 

@@ -50,14 +50,14 @@ def test_programs_on_a_prime_rank_count_match_mpiexec_through_faults(job, sandbo
 def test_job_with_a_partly_filled_node_is_exported_and_imported(job):
     job.write_program(step_count=4)
     expected = job.run_reference(rank_count=3)
-    job.assert_output(job.start_model("-n", 3, "--spares", 0), expected)
+    job.assert_output(job.start_model("-n3", "--nodes=2", "--spares", 0), expected)
     job.run_command("export", "--format", "npz", "--output", "exported")
     assert len(list((job.directory / "exported").glob("rank-*.npz"))) == 3
 
     job.write_program(step_count=6)
     expected = job.run_reference(rank_count=3)
     options = ("--job", "next", "--restart-from", "job", "--state-only", "--spares", 0)
-    launcher = job.start_model("-n", 3, *options)
+    launcher = job.start_model("-n3", "--nodes=2", *options)
     assert launcher.wait() == 0, launcher.stderr
     assert {
         name: (job.store_path / "next/output" / name).read_bytes() for name in expected

@@ -23,7 +23,8 @@ def resolve_layout(rank_count: int, node_count: int, ranks_per_node: int) -> Lay
         node_count, ranks_per_node = node_count or DEFAULT_NODE_COUNT, ranks_per_node or 1
         rank_count = node_count * ranks_per_node
     elif not (node_count or ranks_per_node):
-        node_count = max(min(rank_count, DEFAULT_NODE_COUNT), -(-rank_count // MAX_RANKS_PER_NODE))
+        # As under `mpiexec` on one machine, the ranks then share /tmp and /dev/shm.
+        node_count = -(-rank_count // MAX_RANKS_PER_NODE)
     ranks_per_node = ranks_per_node or -(-rank_count // node_count)
     node_count = node_count or -(-rank_count // ranks_per_node)
     if ranks_per_node > MAX_RANKS_PER_NODE:

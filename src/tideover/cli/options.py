@@ -178,7 +178,7 @@ class JobOptions:
     nodes: Annotated[
         int,
         create_count_option(
-            "N", 1, "The number of nodes that run ranks.", show_default="2, or from -n"
+            "N", 1, "The number of nodes that run ranks.", show_default="2, or 1 with only -n"
         ),
     ] = 0
     ranks_per_node: Annotated[
