@@ -17,7 +17,7 @@ Process ids no longer change at a restore, so P5 is checked on the host: the sur
 
 ## The corpus
 
-`corpus/entries/` has 542 programs of two ranks. Each goes through a checkpoint, a kill that undoes the steps since then, a reclaim and a stop with a resume.
+`corpus/entries/` has 543 programs of two ranks. Each goes through a checkpoint, a kill that undoes the steps since then, a reclaim and a stop with a resume.
 Its files and each rank's lines must equal those under `mpiexec` in the same paths. Three entries declare a stop instead: a write outside the job.
 CI runs the compiled entries, the file `models` and every entry with an issue. `python -m tests.corpus` runs all.
 
@@ -40,9 +40,11 @@ The first full run found three defects, all fixed since:
 
 The other differences were the entries' own: names from the clock, the order of a listing, `.git/index`, and a copy that broke hard links.
 
-**One program is no longer exact, and was dropped.** Each rank writes parts to `TMPDIR`, and rank 1 merges all ranks' parts (`test_stamped_scratch_files.py`).
-Temporary directories now belong to one node, as on a cluster, so with two local nodes the merge silently lacks rank 0's parts.
-Also dropped: programs that fail under `mpiexec` too, and variants that differed only in an option of a deleted mode.
+**One program is exact only on one node.** Each rank writes parts to `TMPDIR`, and rank 1 merges all ranks' parts (`files.merge_of_all_ranks_scratch_files`).
+Temporary directories now belong to one node, as on a cluster, so with `--nodes 2` on one machine the merge silently lacks rank 0's parts, which the release found.
+For that reason `-n` alone gives one node.
+
+Dropped: programs that fail under `mpiexec` too, and variants that differed only in an option of a deleted mode.
 
 Not taken over: the fragments of `rank/` and `output/` that called private functions, apart from those of expected failures and of shared objects.
 
@@ -164,7 +166,7 @@ an entry shows that the model is exact without them.
 | OPS-28 | `end_to_end/test_node_signals.py` |
 | OPS-30 | `end_to_end/test_node_signals.py` |
 | OPS-31 | `end_to_end/test_node_signals.py` |
-| OUT-4 | `models.scratch_names_with_values_of_the_process`; imports: `archive/test_restart.py` |
+| OUT-4 | `files.merge_of_all_ranks_scratch_files` and 1 more; imports: `archive/test_restart.py` |
 | OUT-8 | `files.link_to_a_natively_touched_file_of_another_rank_has_its_content` and 1 more |
 | OUT-9 | `models.writers_that_look_idle` |
 | OUT-11 | `models.scratch_names_with_values_of_the_process` |

@@ -1,6 +1,6 @@
 """Runs several entries as one job, and compares each with a run under `mpiexec`.
 
-Each entry has its own directory, processes and communicator, and one rank on each of two nodes.
+Each entry has its own directory, processes and communicator, and normally one rank on each node.
 """
 
 import re
@@ -30,8 +30,11 @@ DISPATCH_SCRIPT = """\
 def list_batches(entries):
     """Split `entries` into lists that can share a job. One that stops the job runs alone."""
     batches = [[entry] for entry in entries if entry.stop]
-    for kind in sorted({entry.get_kind() for entry in entries}):
-        group = [entry for entry in entries if not entry.stop and entry.get_kind() == kind]
+    groups = {}
+    for entry in entries:
+        if not entry.stop:
+            groups.setdefault((entry.node_count, entry.get_kind()), []).append(entry)
+    for group in groups.values():
         count = -(-len(group) // MAX_BATCH_SIZE)
         batches += [group[index::count] for index in range(count)]
     return batches
@@ -94,7 +97,9 @@ class Batch:
     def _find_differences(self):
         expected_files, expected_lines = self.run_reference()
         job, run = self._job, SandboxJob(self._job)
-        run.start(2, len(self._entries), "--skip-final-flush", "--exec", "sh", "dispatch.sh")
+        node_count = self._entries[0].node_count
+        layout = node_count, 2 * len(self._entries) // node_count
+        run.start(*layout, "--skip-final-flush", "--exec", "sh", "dispatch.sh")
         run.run_through_faults()
         run.finish()
         output, differences = job.read_output(), {}

@@ -101,6 +101,7 @@ class Entry(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     Attributes:
         issues: The ids of the defects that the program has shown.
         language: "python", "c" or "f90". The sections below go into that language's template.
+        node_count: 1 for a program whose ranks share a temporary directory.
         gate_steps: After these steps come the checkpoint, the kill, the reclaim and the stop.
             `hold(step)` takes a step's fault earlier, and `hold()` the next fault, at any place.
             Faults that are left come after `end`.
@@ -114,6 +115,7 @@ class Entry(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     name: str
     issues: list[str] = []
     language: str = "python"
+    node_count: int = 2
     step_count: int = 200
     gate_steps: list[int] | None = None
     declarations: str = ""

@@ -7,7 +7,7 @@ import pytest
 from tests.harness.builds import build_model
 from tests.harness.commands import poll_until, send_signal
 from tests.harness.model import WAIT_FOR_GATE
-from tests.harness.operations import list_store_steps, read_messages
+from tests.harness.operations import read_messages
 
 OPTIONS = ("--checkpoint-interval", "5m")
 
@@ -29,7 +29,7 @@ def test_launcher_saves_and_stops(job, signal_number, reaches_all):
     send_signal(launcher.list_processes()[: None if reaches_all else 1], signal_number)
 
     assert launcher.wait() == 130, launcher.describe_result()
-    assert max(list_store_steps(job)) >= step
+    assert job.read_status().store_step >= step
     job.gates.release()
     job.assert_output(job.start_model(), expected)
 
@@ -43,7 +43,7 @@ def test_launcher_saves_a_compiled_model_after_a_signal_to_all_processes(job):
     send_signal(launcher.list_processes(), signal.SIGUSR1)
 
     assert launcher.wait() == 130, launcher.describe_result()
-    assert max(list_store_steps(job)) >= step
+    assert job.read_status().store_step >= step
     job.assert_output(job.start_model(), expected)
 
 
@@ -57,7 +57,7 @@ def test_agents_save_to_the_store(job, signal_number):
         send_signal(agent.list_processes(), signal_number)
 
     def is_saved():
-        return max(list_store_steps(job), default=0) >= step
+        return job.read_status().store_step >= step
 
     poll_until(lambda: is_saved() or all(agent.has_exited() for agent in agents))
     assert is_saved(), read_messages(agents)
