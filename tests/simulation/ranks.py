@@ -129,7 +129,7 @@ class Instance:
         is_waiting = is_live and self._is_at_limit()
         is_blocked = image.point == "exchange" and self._world.now >= self._blocked_at
         is_busy = is_live and not (is_waiting or is_blocked or self.is_waiting_for_store)
-        is_stalled = is_live and (is_blocked or self._position is not None)
+        is_stalled = not is_busy or self._position is not None
         scenario = self._world.scenario
         return Progress(
             self.id,

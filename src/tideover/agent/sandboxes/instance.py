@@ -133,7 +133,7 @@ class SandboxInstance:
             self._timer.pause()
         else:
             self._timer.add_sample(get_step(word), now)
-        is_waiting = cuts.is_stopped or (calls and not busy_ranks)
+        is_waiting = cuts.is_stopped or not busy_ranks
         if not is_waiting or word != self._sampled_word:
             self._active_at, self._sampled_word = now, word
         is_stalled = now - self._active_at > self._context.network.timeout_seconds / 2

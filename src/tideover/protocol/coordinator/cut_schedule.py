@@ -105,11 +105,19 @@ class CutSchedule:
         have_returned = all(item and (item.has_returned or item.has_exited) for item in instances)
         is_returning = have_returned and not self._log.may_return()
         return (
-            (newest.stage != "return" if is_returning else self._is_periodic_cut_due(newest))
+            (
+                not self._is_saving_return(newest)
+                if is_returning
+                else self._is_periodic_cut_due(newest)
+            )
             or self._loss_bound.needs_cut
             or self._needs_early_checkpoint()
             or self._save_requests.needs_checkpoint()
         )
+
+    def _is_saving_return(self, newest: Commit) -> bool:
+        """A commit that has lost a bundle cannot reach the store, so the cut is repeated."""
+        return newest.stage == "return" and self._flush.is_behind()
 
     def _is_periodic_cut_due(self, newest: Commit) -> bool:
         """A periodic checkpoint may wait for the hold of a takeover, or for room in the caches."""
