@@ -1,5 +1,6 @@
 """Names, directories and the zones of the tree."""
 
+import contextlib
 import errno
 import os
 
@@ -325,14 +326,18 @@ def test_exchange_swaps_a_file_and_a_directory(job):
 
 
 def test_extended_attributes_are_shared_and_roll_back(job):
-    os.setxattr(job.launch_directory / "input", "user.origin", b"host")
+    expected_values = {"user.step": b"1" * 300}
+    with contextlib.suppress(OSError):  # Before Linux 6.6 a tmpfs has no such attributes.
+        os.setxattr(job.launch_directory / "input", "user.origin", b"host")
+        expected_values["user.origin"] = b"host"
     job[0].run("os.setxattr('input', 'user.step', b'1' * 300)")
     checkpoint = job.take_checkpoint()
-    job[1].run("os.removexattr('input', 'user.origin'); os.setxattr('input', 'user.step', b'2')")
+    job[1].run("for name in os.listxattr('input'): os.removexattr('input', name)")
+    job[1].run("os.setxattr('input', 'user.step', b'2')")
     source = "{name: os.getxattr('input', name) for name in os.listxattr('input')}"
     assert job[2].run(source) == {"user.step": b"2"}
     job.roll_back(checkpoint)
-    assert job[2].run(source) == {"user.origin": b"host", "user.step": b"1" * 300}
+    assert job[2].run(source) == expected_values
     for call, expected in {
         "getxattr('input', 'user.absent')": errno.ENODATA,
         "removexattr('input', 'user.absent')": errno.ENODATA,
