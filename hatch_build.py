@@ -13,9 +13,9 @@ class LibraryBuildHook(BuildHookInterface):
         sys.path.insert(0, str(source_directory))
         from tideover.forwarding.build import build_libraries as build_forwarding_libraries
         from tideover.mpi.interface.build import build_libraries as build_mpi_libraries
-        from tideover.native.build import LIBRARIES, build_library
+        from tideover.native.build import build_library
 
-        engine_paths = [build_library(library) for library in LIBRARIES.values()]
+        engine_paths = [build_library()]
         if version == "editable":  # A checkout compiles the client on first use.
             return
         build_data["pure_python"] = False

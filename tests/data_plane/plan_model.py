@@ -9,7 +9,6 @@ from tideover.transport.engine.schedules import (
     AWAIT_MESSAGES,
     BROADCAST,
     COPY_BLOCK,
-    OBJECT_CLASS,
     RECEIVE_BLOCKS,
     SEND_BLOCKS,
 )
@@ -67,7 +66,7 @@ def count_planned_traffic(node_count, group_size, kind, node=0):
         topology = Topology(members, members.index(rank), group_size)
         peers = []
         for algorithm in (BROADCAST, ALLGATHER, ALLREDUCE, ALLTOALL):
-            steps = select_plan(topology, algorithm, OBJECT_CLASS, 0, 4).steps
+            steps = select_plan(topology, algorithm, 4, 0, 4).steps
             peers += (peer for step in steps for peer in step.peers)
         message_count += sum(len(step.peers) for step in steps if step.kind == SEND_BLOCKS)
         world_peers = [members[peer] for peer in peers]

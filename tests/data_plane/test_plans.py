@@ -10,7 +10,6 @@ from tideover.transport.engine.schedules import (
     ALLTOALL,
     EXCLUSIVE_SCAN,
     GATHER,
-    OBJECT_CLASS,
     REDUCE,
     SCAN,
     SCATTER,
@@ -53,12 +52,12 @@ def test_all_to_all_routes_deliver_every_block(cluster_sizes):
     members = [8 * group + i for group, count in enumerate(cluster_sizes) for i in range(count)]
     np.random.default_rng(0).shuffle(members)
     size = len(members)
-    results = execute_plans(members, 8, ALLTOALL, OBJECT_CLASS, lambda rank, index: (rank, index))
+    results = execute_plans(members, 8, ALLTOALL, 4, lambda rank, index: (rank, index))
     assert results == [[(source, rank) for source in range(size)] for rank in range(size)]
 
 
 @pytest.mark.parametrize("radix", [2, 3, 4, 16])
-@pytest.mark.parametrize("size_class", [4, 15, 22, OBJECT_CLASS])
+@pytest.mark.parametrize("size_class", [4, 15, 22])
 @pytest.mark.parametrize(
     ("size", "group_size"), [(1, 1), (7, 8), (20, 20), (23, 1), (45, 6), (96, 12)]
 )

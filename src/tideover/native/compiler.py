@@ -1,4 +1,4 @@
-"""Compiles a native library: `python -m tideover.native.compiler NAME PATH`.
+"""Compiles the native library: `python -m tideover.native.compiler PATH`.
 
 numba compiles each function alone, with calls of the others left unresolved. LLVM then links and
 optimises all of them together, for any processor of this type.
@@ -24,8 +24,8 @@ from tideover.native import build, functions, lowering
 _symbols: dict[Callable[..., Any], str] = {}
 
 
-def compile_library(description: build.Library, path: Path) -> None:
-    _register_functions(description)
+def compile_library(path: Path) -> None:
+    _register_functions()
     indices = [index for index, item in enumerate(_symbols) if not _is_external(item)]
     texts = [_compile_function(indices[0])]  # The workers inherit numba's initialised state.
     worker_count = min(len(os.sched_getaffinity(0)), 8)
@@ -51,8 +51,8 @@ def _is_external(function: Callable[..., Any]) -> bool:
     return functions.declarations[function] == "external"
 
 
-def _register_functions(description: build.Library) -> None:
-    for source in build.list_sources(description):
+def _register_functions() -> None:
+    for source in build.list_sources():
         if source.parent.name != "native":
             parts = source.relative_to(build.PACKAGE_DIRECTORY.parent).with_suffix("").parts
             importlib.import_module(".".join(parts).removesuffix(".__init__"))
@@ -93,4 +93,4 @@ def _link_library(object_code: bytes, path: Path) -> None:
 
 
 if __name__ == "__main__":
-    compile_library(build.LIBRARIES[sys.argv[1]], Path(sys.argv[2]))
+    compile_library(Path(sys.argv[1]))

@@ -92,11 +92,3 @@ def pause_processor() -> None:
 def allocate_on_stack(size: int) -> int:
     """Return uninitialised memory for the calling function. `size` is a constant."""
     raise NotImplementedError
-
-
-def get_static_memory() -> int:
-    """Return the library's `STATIC_MEMORY_BYTES` of global memory."""
-    raise NotImplementedError
-
-
-STATIC_MEMORY_BYTES = 1024

@@ -30,7 +30,6 @@ _BYTE = ir.IntType(8)
 # Every integer is widened to 64 bits when it is loaded, so arithmetic has one integer type.
 _STORAGE_TYPES: dict[Any, Any] = {
     ctypes.c_int64: types.int64,
-    ctypes.py_object: types.int64,
     ctypes.c_int32: types.int32,
     ctypes.c_uint32: types.uint32,
     ctypes.c_int16: types.int16,
@@ -293,12 +292,6 @@ _define_primitive(functions.is_long_double_equal, functools.partial(_compare_lon
 _define_primitive(functions.stream_line, _stream_line)
 _define_primitive(functions.fence_memory, lambda builder: builder.fence("seq_cst"))
 _define_primitive(functions.pause_processor, _pause_processor)
-_define_primitive(
-    functions.get_static_memory,
-    functools.partial(
-        get_global_memory, symbol="tideover_static_memory", size=functions.STATIC_MEMORY_BYTES
-    ),
-)
 
 
 @templates.infer_global(functions.allocate_on_stack)

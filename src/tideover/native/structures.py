@@ -23,8 +23,6 @@ Float32: TypeAlias = Annotated[float, ctypes.c_float]
 Atomic: TypeAlias = Annotated[Item, "atomic"]
 # The structure itself, instead of its address.
 Inline: TypeAlias = Annotated[Item, "inline"]
-# The address of a Python object. Interpreted code passes and gets the object.
-PyObject: TypeAlias = Annotated[Any, ctypes.py_object]
 
 _SCALAR_TYPES: dict[object, Any] = {
     int: ctypes.c_int64,
@@ -54,11 +52,7 @@ class ValueType(NamedTuple):
         return self.pointer_class(value) if self.pointer_class else value
 
     def store(self, address: int, value: Any) -> None:
-        """An object is stored as a borrowed reference."""
-        if self.storage is ctypes.py_object:
-            ctypes.c_int64.from_address(address).value = id(value)
-        else:
-            self.storage.from_address(address).value = value
+        self.storage.from_address(address).value = value
 
 
 def parse_annotation(annotation: Any) -> ValueType:
@@ -86,7 +80,7 @@ class Structure(int):
         """Return a zeroed structure that lasts as long as the returned object."""
         memory = ctypes.create_string_buffer(get_size(cls))
         structure = cls(ctypes.addressof(memory))
-        vars(structure)["_referents"] = {None: memory}
+        vars(structure)["_memory"] = memory
         return structure
 
 
@@ -96,10 +90,8 @@ def _get_field(name: str, structure: Any) -> Any:
 
 
 def _set_field(name: str, structure: Any, value: Any) -> None:
-    """A structure from `create` keeps the values of its fields alive."""
     offset, value_type = get_fields(structure.__class__)[name]
     value_type.store(structure + offset, value)
-    vars(structure).get("_referents", {})[name] = value
 
 
 @functools.cache
@@ -127,19 +119,6 @@ class Array(int, Generic[Item]):
     def get_item_type(cls) -> ValueType:
         return parse_annotation(typing.get_args(vars(cls)["__orig_bases__"][0])[0])
 
-    @classmethod
-    def create(cls, count: int) -> Self:
-        """Return `count` zeroed items that last as long as the returned object."""
-        return cls.wrap(ctypes.create_string_buffer(count * cls.get_item_type().size))
-
-    @classmethod
-    def wrap(cls, buffer: Any) -> Self:
-        """Return the items in the writeable `buffer`, which the returned object keeps alive."""
-        memory = (ctypes.c_char * 0).from_buffer(buffer)
-        array = cls(ctypes.addressof(memory))
-        vars(array)["_referents"] = memory
-        return array
-
     def __getitem__(self, index: int) -> Item:
         item_type = self.get_item_type()
         item: Item = item_type.load(self + index * item_type.size)
@@ -155,8 +134,4 @@ class Int32Array(Array[Int32]):
 
 
 class Int64Array(Array[int]):
-    pass
-
-
-class ObjectArray(Array[PyObject]):
     pass

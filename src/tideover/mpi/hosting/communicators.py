@@ -79,7 +79,7 @@ class HostedCommunicator:
 
     def add_plan(self, description: PlanDescription) -> Plan:
         plan = create_structure(Plan)
-        encode_plan(description, plan, lambda size: Int32Array(heap.allocate(size)))
+        encode_plan(description, plan)
         self.plans[plan] = description
         return plan
 

@@ -46,7 +46,7 @@ def read_engine_image() -> EngineImage:
     memory, code_pages = bytearray(), range(0)
     relocations: list[tuple[int, int]] = []
     imports: list[tuple[int, str]] = []
-    with build.build_library(build.DATA_PLANE).open("rb") as file:
+    with build.build_library().open("rb") as file:
         library = ELFFile(file)
         for segment in library.iter_segments("PT_LOAD"):
             start = segment["p_vaddr"]

@@ -45,8 +45,8 @@ SEND_BLOCKS, RECEIVE_BLOCKS, AWAIT_MESSAGES, COPY_BLOCK, COMBINE_BLOCKS = range(
 BROADCAST, GATHER, SCATTER, ALLGATHER, ALLTOALL = range(5)
 REDUCE, ALLREDUCE, REDUCE_SCATTER, SCAN, EXCLUSIVE_SCAN = range(5, 10)
 
-# The size classes of calls whose blocks have different sizes: buffers, and pickled objects.
-VECTOR_CLASS, OBJECT_CLASS = 64, 65
+# The size class of calls whose blocks have different sizes.
+VECTOR_CLASS = 64
 
 _COLLECTIVE_SIZE = get_size(Collective)
 _BLOCK_SIZE = get_size(Block)

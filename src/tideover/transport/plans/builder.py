@@ -2,9 +2,10 @@
 
 import ctypes
 from array import array
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
+from tideover.native.heap import allocate
 from tideover.native.structures import Int32Array, get_size
 from tideover.transport.engine.schedules import (
     AWAIT_MESSAGES,
@@ -104,25 +105,13 @@ class PlanBuilder:
             self.segment_size,
         )
 
-    def build(self, members: Sequence[int], has_equal_sizes: bool) -> Plan:
-        """Return a plan that lasts as long as the returned object."""
-        plan = Plan.create()
-        encode_plan(self.describe(members, has_equal_sizes), plan, _create_indices)
-        return plan
 
-
-def _create_indices(size: int) -> Int32Array:
-    return Int32Array.create(size // 4 + 1)
-
-
-def encode_plan(
-    description: PlanDescription, plan: Plan, allocate: Callable[[int], Int32Array]
-) -> None:
-    """Fill `plan`. `allocate` gets a size in bytes, and returns the memory for `plan.indices`."""
+def encode_plan(description: PlanDescription, plan: Plan) -> None:
+    """Fill `plan`. Its `indices` come from the selected heap."""
     steps = description.steps
     indices = array("i", [item for step in steps for item in (*step.peers, *step.blocks)])
     instructions_size = len(steps) * get_size(Instruction)
-    plan.indices = memory = allocate(instructions_size + 4 * len(indices))
+    plan.indices = memory = Int32Array(allocate(instructions_size + 4 * len(indices)))
     plan.instruction_count, plan.instructions = len(steps), Instructions(memory)
     address = memory + instructions_size
     ctypes.memmove(address, indices.tobytes(), 4 * len(indices))

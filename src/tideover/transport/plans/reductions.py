@@ -121,11 +121,10 @@ class _Reduction:
                 self.builder.receive(first_owner + index, [block])
 
 
-def plan_allreduce(topology: Topology, size: int, radix: int, may_repeat: bool) -> PlanBuilder:
-    """With `may_repeat`, a combination is cheap enough for every rank of a run to make it."""
+def plan_allreduce(topology: Topology, size: int, radix: int) -> PlanBuilder:
     reduction = _Reduction(topology, size)
     builder, index = reduction.builder, reduction.slice_index
-    is_flat = topology.is_one_run and reduction.slice_count == 1 and may_repeat
+    is_flat = topology.is_one_run and reduction.slice_count == 1
     if is_flat and topology.size <= _MAX_FLAT_COUNT:
         bounds = range(topology.size + 1)
         (result,) = reduction.exchange(bounds, topology.rank, _MAX_FLAT_COUNT, [0], 0)
@@ -162,16 +161,6 @@ def plan_reduce(topology: Topology, size: int, root: int) -> PlanBuilder:
             builder.send([root], values)
     if topology.rank == root:
         reduction.receive_slices(0)
-    return builder
-
-
-def plan_reduce_scatter(topology: Topology) -> PlanBuilder:
-    """Each rank combines its own block. This is for a communicator of one run."""
-    reduction = _Reduction(topology, 0)
-    builder = reduction.builder = PlanBuilder(topology.size, 1)
-    for peer in topology.list_others(topology.run):
-        builder.send([peer], [peer])
-    builder.move(builder.outputs[0], reduction.collect_directly(topology.run, topology.rank)[0])
     return builder
 
 

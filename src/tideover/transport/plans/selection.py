@@ -1,7 +1,7 @@
 """Selects the plan of a collective call. All ranks decide from the same values."""
 
 from tideover.transport.engine import schedules
-from tideover.transport.engine.schedules import OBJECT_CLASS, VECTOR_CLASS
+from tideover.transport.engine.schedules import VECTOR_CLASS
 from tideover.transport.plans import movement, reductions
 from tideover.transport.plans.alltoall import plan_alltoall
 from tideover.transport.plans.builder import PlanBuilder
@@ -34,7 +34,5 @@ def select_plan(
         case schedules.REDUCE:
             return reductions.plan_reduce(topology, size, root)
         case schedules.ALLREDUCE:
-            return reductions.plan_allreduce(topology, size, radix, size_class != OBJECT_CLASS)
-        case schedules.REDUCE_SCATTER:
-            return reductions.plan_reduce_scatter(topology)
+            return reductions.plan_allreduce(topology, size, radix)
     return reductions.plan_scan(topology, size, is_inclusive=algorithm == schedules.SCAN)
