@@ -50,9 +50,9 @@ a load of 80 to 110 on 32 cores, so they are only indicative. Nothing is tuned.
 Unbound ranks were 16 to 19 times as slow as bound ones in `Sendrecv`, and as slow as four ranks on one core (7.0). The likely cause, which was not verified, is
 that ranks which yield stay on one core of a loaded machine. Binding is the first thing to try when tuning.
 
-## Not built: bytes in flight
+## Bytes in flight
 
-A cut needs every sent message to have arrived. A rank that computes with an unread message or an unfinished send therefore prevents it. The intended design:
+[The cut anywhere](cut-anywhere.md) has since built this. A cut needs every sent message to have arrived. A rank that computes with an unread message or an unfinished send therefore prevents it. The intended design:
 
 1. After the park, the supervisor drains each ring and socket into the unexpected queue, until the bytes read equal the bytes written on every link. That needs byte counts in the barrier.
 2. A partly sent message is saved with its offset, and the partly arrived one with its prefix. Both sides continue at that offset on the new link.

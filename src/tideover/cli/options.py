@@ -293,7 +293,7 @@ class JobOptions:
             "DURATION",
             parse_positive_duration,
             "The time without a finished step after which ranks count as hung.",
-            show_default="10m, doubled at each retry",
+            show_default="none",
         ),
     ] = None
     bind_to: Annotated[

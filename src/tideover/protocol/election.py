@@ -173,8 +173,6 @@ class Election:
             # A stop request applies to the runs that began before it, as an outcome does.
             if (tail.stop_request_index or 0) <= (self._start_index or 0):
                 tail = replace(tail, stop_request_index=None)
-            if tail.failure and not self._parameters.is_fatal(tail.failure):
-                tail = replace(tail, failure=None)
             self._campaign = tail.with_leader(
                 Leader(ballot, self._node.node_id, self._node.address)
             )

@@ -26,7 +26,8 @@ class Entry(msgspec.Struct, frozen=True, kw_only=True, tag_field="event", tag=_t
     node_id: str = ""
 
 
-# Recorded by the agent that the entry is about.
+# Recorded by the agent that the entry is about. Only the logs of formats 1 and 2 have
+# `SetupFinished`, `Synchronized`, `StateChecked` and `ModelLaunched`.
 
 
 class NodeStarted(Entry, frozen=True):

@@ -1,7 +1,7 @@
 """The settings that the state machines read."""
 
 from tideover.protocol.layout import RankLayout
-from tideover.protocol.records import JobFailure, KeepPolicy
+from tideover.protocol.records import KeepPolicy
 
 DEFAULT_STEP_TIMEOUT_SECONDS = 600.0
 KEEPALIVE_SECONDS_PER_NODE = 0.001
@@ -26,7 +26,6 @@ class Parameters(RankLayout, frozen=True, kw_only=True):
     keep_count: int | None = None
     keep_interval_seconds: float = 0.0
     skips_final_flush: bool = False
-    is_divergence_fatal: bool = True
     time_scale: float = 1.0
 
     @property
@@ -66,7 +65,3 @@ class Parameters(RankLayout, frozen=True, kw_only=True):
     def reconnection_seconds(self) -> float:
         """The time in which a live agent finds a coordinator that has started or woken."""
         return 2 * self.heartbeat_seconds
-
-    def is_fatal(self, failure: JobFailure) -> bool:
-        """Return whether `failure` ends a run that has these parameters."""
-        return self.is_divergence_fatal or not failure.is_permanent

@@ -164,8 +164,7 @@ class JobFailure(msgspec.Struct, frozen=True):
     """Why the job must fail.
 
     Attributes:
-        is_permanent: The checkpoints are known to be incomplete, so every resume fails too, unless
-            it has --ignore-divergence.
+        is_permanent: An earlier release has found its checkpoints to be incomplete.
     """
 
     message: str

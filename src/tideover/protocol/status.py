@@ -58,7 +58,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
         highest_step: Under this coordinator. It exceeds `step` while lost steps are repeated.
         seconds_without_progress: Since the job reached `highest_step`.
         is_outdated: The job has no outcome, and no coordinator answers or writes its status.
-        has_permanent_failure: The job has failed, and a resume needs --ignore-divergence.
+        has_permanent_failure: An earlier release has found the job's checkpoints to be incomplete.
         reported_at: When the coordinator made the snapshot, in seconds since the Unix epoch.
     """
 

@@ -40,8 +40,6 @@ def describe_entry(entry: history.AnyEntry) -> str | None:
             return "the output is complete; the final state is not saved (--skip-final-flush)"
         case history.Problem():
             return f"{entry.node_id}: {entry.message}"
-        case history.StateChecked() if entry.note:
-            return f"{entry.node_id}: {entry.note}"
         case history.FaultInjected():
             text = f"injected fault: {entry.kind}"
             if entry.member_ids:

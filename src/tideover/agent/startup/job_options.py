@@ -29,7 +29,6 @@ _UNCOMPARED_FIELDS = (
     "group_size",
     "missing_rank_count",
     "time_scale",
-    "is_divergence_fatal",
 )
 # Within this many failure timeouts, live nodes without a coordinator elect one.
 _ELECTION_TIMEOUTS = 2

@@ -116,7 +116,7 @@ class Coordinator:
         )  # fmt: skip
 
         # What it decides.
-        self._termination = termination = Termination(parameters, log)
+        self._termination = termination = Termination(log)
         self._map = rank_map = RankMap(environment, members, log)
         takeover_table: dict[int, Takeover] = {}
         self._hosts = hosts = Hosts(environment, members, log, rank_map, takeover_table)

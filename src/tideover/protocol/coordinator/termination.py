@@ -2,7 +2,6 @@
 
 from tideover.protocol.coordinator.log import Log
 from tideover.protocol.messages import NodeState
-from tideover.protocol.parameters import Parameters
 from tideover.protocol.records import JobFailure, Outcome
 
 
@@ -18,11 +17,10 @@ class Termination:
         is_stop_requested: The log or a node has a request to stop this run.
     """
 
-    def __init__(self, parameters: Parameters, log: Log) -> None:
+    def __init__(self, log: Log) -> None:
         self.outcome: Outcome | None = None
         self.failure: JobFailure | None = None
         self.is_stop_requested = log.tail.stop_request_index is not None
-        self._parameters = parameters
         self._log = log
         self._accept_failure(log.tail.failure)
 
@@ -58,7 +56,5 @@ class Termination:
             log.append(log.tail.with_stop_request())
 
     def _accept_failure(self, failure: JobFailure | None) -> None:
-        if failure is None or not self._parameters.is_fatal(failure):
-            return
-        if self.failure is None or (failure.is_permanent and not self.failure.is_permanent):
+        if failure is not None and self.failure is None:
             self.failure, self.outcome = failure, Outcome("failed", failure.message)

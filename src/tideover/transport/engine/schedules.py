@@ -68,11 +68,6 @@ def classify_size(size: int) -> int:
 
 
 @native
-def get_plan_key(algorithm: int, size_class: int, root: int) -> int:
-    return root << 11 | size_class << 4 | algorithm
-
-
-@native
 def begin_call(communicator: Communicator, call: int, call_size: int) -> Header:
     """Number a collective call. Return its header, valid for the next calls."""
     engine = communicator.engine
