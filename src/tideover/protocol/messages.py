@@ -90,6 +90,7 @@ class CutLabel(Value, frozen=True):
     is_boundary: bool
     is_final: bool
     stage: CommitStage
+    plan_epoch: Epoch = NO_EPOCH
 
 
 class Cut(Value, frozen=True):

@@ -12,7 +12,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
-from tideover.protocol.identifiers import NO_BALLOT, Ballot, Epoch, parse_epoch
+from tideover.protocol.identifiers import NO_BALLOT, NO_EPOCH, Ballot, Epoch, parse_epoch
 from tideover.protocol.layout import RankLayout
 
 # The identity of a job has this key if and only if the job runs in sandboxes.
@@ -116,6 +116,7 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True):
         is_boundary: Every rank waits at the end of `step`.
         stage: "collectives" unless `job.run` counts the steps. It waits to "return", or has.
         observed_seconds: That of its first record.
+        plan_epoch: That of the plan under which it was captured. Ranks of an older one lack it.
     """
 
     checkpoint_id: str
@@ -129,6 +130,7 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True):
     cut_number: int = 0
     is_boundary: bool = True
     stage: CommitStage = "steps"
+    plan_epoch: Epoch = NO_EPOCH
     observed_seconds: float = 0.0
 
     @property

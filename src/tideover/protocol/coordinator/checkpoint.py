@@ -235,6 +235,7 @@ class Checkpoints:
             cut_number=(newest.cut_number if newest else 0) + 1,
             is_boundary=label.is_boundary,
             stage=label.stage,
+            plan_epoch=label.plan_epoch,
             observed_seconds=round(self._log.observed_seconds, 3),
             digests=digests,
             holders=tuple(

@@ -15,6 +15,7 @@ no later one has. A frozen group only reads, so a stale report overstates the by
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from tideover.protocol.identifiers import Epoch
 from tideover.protocol.messages import Cut, CutLabel, CutPhase, InstanceReport, Position
 from tideover.protocol.records import CommitStage
 from tideover.protocol.steps import Stage, get_stage, get_step
@@ -79,7 +80,7 @@ class CutState:
             return []
         return sorted({word for item in self.positions for word in item.boundary_words or ()})
 
-    def begin_save(self, now: float, *, may_return: bool) -> None:
+    def begin_save(self, now: float, plan_epoch: Epoch, *, may_return: bool) -> None:
         """Name the position of the drained job, and order the captures."""
         words, word = self.list_boundary_words(), min(item.lowest_word for item in self.positions)
         is_boundary = len(words) == 1 and words[0] > 0
@@ -89,5 +90,5 @@ class CutState:
         elif may_return:
             stage = "epilogue"
         is_final = all(item.is_final for item in self.positions)
-        self.label = CutLabel(get_step(word), is_boundary, is_final, stage)
+        self.label = CutLabel(get_step(word), is_boundary, is_final, stage, plan_epoch)
         self.enter_phase("save", now)

@@ -64,7 +64,7 @@ class CutProgress:
             self._back_off(attempt, cut.obstacle)
         elif cut.phase == "freeze" and cut.is_drained and self._check_return(cut):
             self._obstacle_count, self._obstructed_seconds = 0, 0.0
-            cut.begin_save(now, may_return=self._log.may_return())
+            cut.begin_save(now, self._map.header.epoch, may_return=self._log.may_return())
         elif cut.phase == "backoff":
             seconds = MIN_BACKOFF_SECONDS * 2 ** min(self._obstacle_count, 16)
             if now - cut.changed_at >= min(seconds, MAX_BACKOFF_SECONDS):

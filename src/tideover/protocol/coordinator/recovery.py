@@ -183,9 +183,14 @@ class Recovery:
         self.interrupted_step = max(self.interrupted_step, self._map.get_lowest_step())
 
     def _can_continue(self, header: PlanHeader, current_group_count: int) -> bool:
-        """An instance that has yet to enter the generation must still be at its position."""
+        """An instance that has yet to enter the generation must still be at its position.
+
+        Nodes that were cut off may report a plan that others have replaced, and committed under.
+        """
+        newest = self._log.tail.newest_commit
         return (
             header.state == "running"
+            and (newest is None or newest.plan_epoch <= header.epoch)
             and current_group_count == self._environment.parameters.group_count
             and all(
                 instance is not None
