@@ -93,6 +93,8 @@ class FaultDriver(JobDriver):
         A launcher does not know what an earlier one printed, hence `may_repeat_lines`.
         """
         self.release()
+        # On a busy machine, frequent images slow the remaining hundreds of steps severalfold.
+        self.launcher.wait(3 * TIMEOUT_SECONDS)
         summary = self.finish()
         files, lines = self.read_results()
         expected_files, expected_lines = run_uninterrupted(self.workload, self.rank_count)
