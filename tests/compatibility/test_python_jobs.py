@@ -12,7 +12,7 @@ from tideover import load_checkpoint
 @pytest.mark.parametrize("release", RELEASES)
 def test_same_command_resumes_job_with_only_state(released, release):
     """With five ranks, the releases' order of a sum differs from MPICH's."""
-    released.select(release, "python_model.py", node_count=5, ranks_per_node=1)
+    released.select(release, "python_model.py", "until", node_count=5, ranks_per_node=1)
     expected = released.run_reference()
     released.stop_release()
     launcher = released.resume()

@@ -65,6 +65,10 @@ def pass_gate(index):
             time.sleep(0.05)
 
 
+def write_until_line(state):
+    print("until", len(state["totals"]), file=log)
+
+
 def advance(state, step):
     global field, weights
     if step >= 12 and os.path.exists(os.path.expanduser("~/gate")):
@@ -108,7 +112,7 @@ def advance(state, step):
 
 if "setup_gate" in features:
     pass_gate(0)
-job.run(advance, state, STEP_COUNT)
+job.run(advance, state, STEP_COUNT, until=write_until_line if "until" in features else None)
 if "temporary" in features:
     with open(scratch_path) as file:
         log.write(file.read())

@@ -78,7 +78,7 @@ class PythonConverter(Converter):
             signatures=header.signatures if self.settings.is_import else b"",
             kept_keys=("scratch",) * (job.identity.get("main module") in _STATE_ONLY_EXAMPLES),
             generators=header.global_generators,
-            until_result=None if self.settings.is_import else header.until_result,
+            until_result=None if self.settings.is_import else self.checkpoint.commit.is_final,
             propagates_nan=job.initial_format_version > 1,
             checks_variables=self.checks_variables(piece),
         )

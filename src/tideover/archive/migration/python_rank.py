@@ -47,7 +47,7 @@ class ReleasedRank(msgspec.Struct, frozen=True, kw_only=True):
     """What a rank needs of its piece besides the files of an import.
 
     Attributes:
-        until_result: The answer of `until` before the piece's step, if the piece has it.
+        until_result: The answer of `until` before the piece's step, or None to ask again.
         propagates_nan: `MAX` and `MIN` of objects return a NaN of any rank.
         checks_variables: As in `Upgrade`.
         signatures: For an import, a hash of each object that the source's state had after step 0.
