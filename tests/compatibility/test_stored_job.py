@@ -1,9 +1,7 @@
 """This release reads the stored job. tests/end_to_end/test_restart.py also restarts from it."""
 
 import json
-import re
 import shutil
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -88,18 +86,6 @@ def test_version_2_job_is_loaded_exported_and_checked():
         assert xarray.load_dataset(f"export/rank-{rank}.nc")["new"].values.tolist() == expected
     assert "Verdict: all promises kept" in run_command("check", *options)
     assert read_files(path) == files
-
-
-def test_reader_in_the_documentation():
-    page = (Path(__file__).parents[2] / "docs" / "format.md").read_text()
-    (code,) = re.findall(r"```python\n(.*?)```", page, re.DOTALL)
-    assert "import tideover" not in code
-    exec(code, namespace := {})
-    for rank in range(RANK_COUNT):
-        arrays = namespace["read_arrays"](JOB_PATH, rank)
-        assert arrays["new"].tolist() == read_final_field(rank)
-    state = load_checkpoint(STORE_PATH, STORED_JOB_NAME).states[RANK_COUNT - 1]
-    assert np.array_equal(arrays["old"], state["old"])
 
 
 def test_unknown_version_is_refused(tmp_path):

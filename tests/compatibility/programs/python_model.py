@@ -89,7 +89,8 @@ def advance(state, step):
     if step == 3:
         (directory / f"setup_{rank}.txt").unlink()
         (directory / f"early_{rank}").mkdir()
-        (directory / f"early_{rank}" / "large.bin").write_bytes(state["generator"].bytes(5 << 20))
+        data = state["generator"].bytes(1000 if rank else 5 << 20)  # Above a released chunk.
+        (directory / f"early_{rank}" / "large.bin").write_bytes(data)
     if step == 400 and "failing" in features and os.path.exists(os.path.expanduser("~/failure")):
         raise RuntimeError("a step fails")
     if step == 499:
