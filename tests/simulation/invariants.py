@@ -264,12 +264,11 @@ class Invariants:
         return [images[group] for group in self._groups]
 
     def _check_succession(self, previous, newest):
-        """No group of the newest commit is behind the commit that it supersedes."""
-        for group in self._groups:
-            old, new = (self.images[item.checkpoint_id][group] for item in (previous, newest))
+        """Every group of the newest commit has run on from the commit that it supersedes."""
+        for image in self.images[newest.checkpoint_id].values():
             require(
-                new.iteration >= old.iteration,
-                f"P2: {newest.checkpoint_id} supersedes {previous.checkpoint_id}, which is later",
+                previous.checkpoint_id in image.capture_seconds,
+                f"P2: {newest.checkpoint_id} supersedes {previous.checkpoint_id}, which it lacks",
             )
 
     def _count_copies(self, key):
