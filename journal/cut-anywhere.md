@@ -63,4 +63,5 @@ a futex without a timeout. A thread that polls therefore hides a deadlock, which
 | 747 | The commit at the end of `job.run` lost a bundle to corruption, so its flush never ended and no further cut was due. |
 | 1179, 1239 | A group that had exited reported no byte counts, so its lost last message looked like a deadlock. The agent had the same fault. |
 | 1469 | A new coordinator adopted the ranks of a node that had been cut off, although others had run on and committed. Ordered by step, their commits had been harmless. Ordered by cut number, they superseded later work. A commit now names its plan, and an older plan is rolled back. |
+| 4990 | Under continuous cuts, ranks at the end of `job.run` counted as delayed by a cut, which hid the others' deadlock. |
 | (a named scenario) | Each commit of the epilogue restarted the timer that evicts a node without store access. |

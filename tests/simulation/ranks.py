@@ -138,7 +138,7 @@ class Instance:
             busy_ranks=(first_rank,) if is_busy else (),
             blocked_calls=("allreduce",) if is_live and is_blocked else (),
             block_count=image.iteration if is_blocked else 0,
-            is_at_limit=is_waiting and self._limit != NO_LIMIT,
+            is_at_limit=is_waiting and (self._may_return or image.word < RETURN_WORD),
             is_stopped=self.is_stopped,
             is_awaited=self.is_loading and not self.is_waiting_for_store,
             traffic=self.links.measure_traffic() if is_stalled else (),

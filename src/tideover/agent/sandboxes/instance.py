@@ -144,7 +144,7 @@ class SandboxInstance:
             busy_ranks=busy_ranks,
             blocked_calls=tuple(calls[:MAX_REPORTED_CALLS]),
             block_count=self._block_count,
-            is_at_limit=len(running) < len(ranks) and not limit.is_return_limit,
+            is_at_limit=any(limit.is_delaying(words[rank]) for rank in ranks),
             is_stopped=cuts.is_stopped,
             is_awaited=cuts.is_awaited or bool(self._incarnation and self._incarnation.is_awaited),
             traffic=self.links.measure_traffic() if is_stalled else (),

@@ -44,11 +44,6 @@ class StepLimit:
         """The limit that the ranks see."""
         return self._words[0]
 
-    @property
-    def is_return_limit(self) -> bool:
-        """Whether only the end of `job.run` stops the ranks."""
-        return self.cut_limit == NO_LIMIT and self.word >= encode_step(Stage.RETURNED, 0)
-
     def get_steps(self) -> list[int]:
         """Return the step word of each rank."""
         return self._words[_WORDS_PER_RANK::_WORDS_PER_RANK].tolist()
@@ -65,6 +60,10 @@ class StepLimit:
     def is_reached(self, word: int) -> bool:
         """Return whether a rank with this word waits, or is about to. Set-up has no boundary."""
         return word >= self.word and get_stage(word) != Stage.SETUP
+
+    def is_delaying(self, word: int) -> bool:
+        """Return whether only a cut or the gate makes a rank with this word wait."""
+        return self.is_reached(word) and (self.may_return or get_stage(word) != Stage.RETURNED)
 
     def place_ahead(self) -> None:
         """Set a `cut_limit` that no running rank has reached."""
