@@ -4,6 +4,7 @@ import compileall
 import contextlib
 import gc
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -84,8 +85,17 @@ def kernel_support():
 
 
 @pytest.fixture
-def job(tmp_path, tmp_path_factory):
-    with contextlib.closing(JobDriver(tmp_path, tmp_path_factory.mktemp("root"))) as driver:
+def job_root(request, tmp_path_factory):
+    """A job's store and nodes take up to gigabytes, so only a failed test keeps them."""
+    path, failure_count = tmp_path_factory.mktemp("root"), request.session.testsfailed
+    yield path
+    if request.session.testsfailed == failure_count:
+        shutil.rmtree(path, ignore_errors=True)
+
+
+@pytest.fixture
+def job(tmp_path, job_root):
+    with contextlib.closing(JobDriver(tmp_path, job_root)) as driver:
         yield driver
     driver.print_logs()  # pytest shows this after a failure.
 

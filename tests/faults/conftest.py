@@ -11,7 +11,7 @@ def pytest_itemcollected(item):
 
 
 @pytest.fixture
-def job(kernel_support, tmp_path, tmp_path_factory):
-    with contextlib.closing(FaultDriver(tmp_path, tmp_path_factory.mktemp("root"))) as driver:
+def job(kernel_support, tmp_path, job_root):
+    with contextlib.closing(FaultDriver(tmp_path, job_root)) as driver:
         yield driver
     driver.print_logs()

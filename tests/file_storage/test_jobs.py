@@ -24,9 +24,9 @@ open(f"result_{MPI.COMM_WORLD.rank}", "w").write(text)
 
 
 @pytest.fixture
-def job(tmp_path, tmp_path_factory):
+def job(tmp_path, job_root):
     """The fixture of all end-to-end tests, which this directory's `job` hides."""
-    driver = JobDriver(tmp_path, tmp_path_factory.mktemp("root"))
+    driver = JobDriver(tmp_path, job_root)
     yield driver
     driver.close()
     driver.print_logs()

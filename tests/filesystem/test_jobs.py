@@ -12,8 +12,8 @@ from tests.harness.sandbox_job import SandboxJob
 
 
 @pytest.fixture
-def sandbox_job(kernel_support, tmp_path, tmp_path_factory):
-    with contextlib.closing(JobDriver(tmp_path, tmp_path_factory.mktemp("root"))) as driver:
+def sandbox_job(kernel_support, tmp_path, job_root):
+    with contextlib.closing(JobDriver(tmp_path, job_root)) as driver:
         yield SandboxJob(driver)
     driver.print_logs()
 
