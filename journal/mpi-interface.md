@@ -64,7 +64,7 @@ They ran from the wheel on MPICH's ABI, on 3 ranks in 2 groups, without GPU arra
 | `comm`, `environ`, `exceptions`, `file`, `io`, `mpiabi`, `util_pkl5` | Fail only at refusals: `Comm_create_from_group`, hardware splits, `Get_hw_resource_info`, intercommunicators, atomic mode, `preallocate`, the shared pointer, `Abi_get_fortran_info`. The tests of nonblocking and split I/O were left out. |
 | `grequest`, `p2p_buf_part` | Refused |
 | `io`'s views, on 2 ranks, with explicit offsets instead of the shared pointer | The 20 tests that ended within the timeout pass |
-| `datatype`, `util_dtlib` | Unfinished on 1 rank after 330 s and 170 s, probably because each call takes a round trip. The 41 and 16 tests that ended pass. |
+| `datatype`, `util_dtlib` | Unfinished on 1 rank after 330 s and 170 s, probably because each call takes a round trip. The 41 and 16 tests that ended pass. [Later measurements](mpi-windows.md) confirm the cause. |
 | One-sided calls, intercommunicators, spawning, sessions, ULFM, `util_pool`, `util_sync`, `cffi`, and the tests of the package itself | Not run |
 
 The suite found three silent differences, which are fixed: `Remove_error_code` accepted a code that still had a string, `Abi_get_info` gave

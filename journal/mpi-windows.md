@@ -42,3 +42,51 @@ Copying them needs the real library on every node, and a stop would refuse every
 The references have defects of their own, which the tests avoid. Both libraries hang in nonblocking collectives on an intercommunicator after one with the root
 `MPI_PROC_NULL`. MPICH hangs in a collective after a split of an intercommunicator that leaves a rank out, and crashes in `Pack_external` of a record.
 Open MPI's two MPI-IO components hang or crash in the test of split and nonblocking calls.
+
+## MPICH's `test/mpi`
+
+The tests ran on MPICH's ABI, mostly in groups of 1 or 2 ranks whose engines were replaced every 0.1 or 0.2 s, with a timeout of 25 or 40 s.
+Those of `rma` that timed out ran again in one group without replacements. Its four datatype tests ran with one type and one count.
+
+| Directory | Pass | Fail |
+|---|---|---|
+| `rma` | 190 of 191 | `large_acc_flush_local` accumulates tens of gigabytes, and had not ended after 100 s. |
+| `comm` | 43 of 46, with all tests of intercommunicators | `cmsplit_type` is refused, for a split by hardware. `ctxalloc` and `ctxsplit` create communicators in long loops, and timed out. |
+| `io` | 31 of 34 | `external32_derived_dtype` is refused. `rdwrord -large-count` timed out, which was not investigated. `async` did not compile. |
+| `errors/rma` | 8 of 12 | These erroneous programs get no error: a fence or a free within another epoch (3), and `cas_type_check`, which timed out. |
+| `errors/comm` | 8 of 21 | Five wait for the contexts to run out, which they never do. Three expect an abort of a part of the job. Four expect a duplicate to follow a later error handler of its parent. `unmatched` expects an error in `Comm_free`. |
+
+The suite found two more differences, which are fixed: a view whose displacements decrease, and the address of an empty part of a shared window.
+On the standard ABI, 7 tests of intercommunicators and about 20 of windows passed, and `wincall` reached a timeout of 10 s, as long as it takes on MPICH's ABI.
+
+## mpi4py 4.1.2's tests
+
+On 3 ranks, `win`, `rma`, `rma_nb`, `util_sync`, `comm_inter`, `cco_buf_inter`, `cco_obj_inter`, `grequest`, `pack`, `file`, `attributes`, `errhandler` and `exceptions`
+pass, and `io` on 2 ranks. A refusal returned an error for these runs, so the tests of sessions and of `Register_datarep` were skipped. `comm` and `environ` fail only
+at hardware splits and `Get_hw_resource_info`.
+
+`datatype` and `util_dtlib` do not hang. Under MPICH they make at least 756,000 and 9,087,000 calls that create, decode or free a datatype, in 9 and 17 s.
+Each such call is a round trip to the supervisor of 0.26 ms, so they take over 3 and 39 minutes (projected).
+
+## Applications
+
+Both are from conda-forge, and ran once on 2 nodes of 2 ranks, through two reclaims and a kill.
+
+| Program | Against `mpiexec` |
+|---|---|
+| LAMMPS 22 Jul 2025 on Open MPI's ABI, with `dump netcdf/mpiio` (PnetCDF) | The dump, the restart file and the data file are identical. The log has times. |
+| petsc4py 3.25.6: CG with `-sf_type window`, written through the MPI-IO viewer | Identical |
+
+The libraries of PETSc, ParallelIO, PnetCDF, HDF5, NetCDF, hypre, ScaLAPACK and LAMMPS import no refused `MPI_` routine. A mirror of XIOS has the five routines
+for ports, only in two functions that nothing calls. ParallelIO, XIOS and OASIS3-MCT were not run.
+
+## Times
+
+Two ranks, the best of 5 batches in each of three runs, in microseconds. Nothing is tuned. MPICH 5.0.2 ran once, and not in turns.
+
+| Operation on 8 bytes | One group | Two groups | MPICH |
+|---|---|---|---|
+| `Put` and a fence | 1.9 to 2.9 | 22 to 59 | 2.5 |
+| One of 100,000 `Get` calls in an epoch | 9.3 to 9.8 | 12 to 13 | 2.9 |
+| `Fetch_and_op` and a flush; the target waits in a barrier | 1.9 to 9.5 | 17 to 31 | 1.8 |
+| The same; the target computes | 83 to 117 | 102 to 116 | Not ended after 20 s |
