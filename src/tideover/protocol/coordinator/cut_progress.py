@@ -102,7 +102,7 @@ class CutProgress:
             return
         label, subject = attempt.cut.label, (attempt.checkpoint_id, self._map.header.generation)
         is_due = label is not None and not label.is_boundary and label.stage != "epilogue"
-        if is_due and subject != self._followed_commit:
+        if is_due and attempt.cut.limit and subject != self._followed_commit:
             self._followed_commit = subject
             cut = replace(checkpoints.create_cut(), phase="approach", limit=attempt.cut.limit)
             checkpoints.set_standing_cut(None if is_stalled else cut)
