@@ -45,7 +45,7 @@ def test_contradictory_layout_is_refused(given):
     "arguments",
     [
         ("-n", 4, PYTHON, "model.py"),
-        ("-np", 4, "model.py"),
+        ("-np", 4, "-ppn", 2, "model.py"),
         (
             "--ranks-per-node=2",
             "--takeover=live",
@@ -130,3 +130,23 @@ def test_low_descriptor_limit_works_or_names_its_remedy(job, option, exit_code):
     launcher = job.start("--spares", 0, "sh", "-c", f"ulimit {option} 256; exec {PYTHON} model.py")
     assert launcher.wait() == exit_code, launcher.stderr
     assert ("`ulimit -Sn`" in launcher.stderr) == bool(exit_code)
+
+
+@pytest.mark.usefixtures("kernel_support")
+def test_finished_job_is_refused_after_an_edit_of_a_file_that_it_read(job):
+    def run():
+        launcher = job.start("-n", 1, "--spares", 0, "sh", "-c", "cat in.nml > result")
+        return launcher.wait(), launcher.stderr
+
+    settings_path, notes_path = job.directory / "in.nml", job.directory / "notes"
+    settings_path.write_text("amp=2")
+    notes_path.write_text("unread")
+    assert run()[0] == 0
+    settings_path.write_text("amp=2")
+    notes_path.write_text("edited")
+    assert run()[0] == 0
+    for text in ("amp=3", "amp=2.5"):
+        settings_path.write_text(text)
+        exit_code, messages = run()
+        assert (exit_code, str(settings_path) in messages) == (1, True)
+    assert job.read_output() == {"result": b"amp=2"}

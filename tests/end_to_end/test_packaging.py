@@ -67,5 +67,6 @@ def test_git_url_installs_every_committed_file(tmp_path):
     libraries = {name for name in names if "/build/" in name}
     assert names - libraries == list_source_files("ls-tree", "-r", "--name-only", "HEAD")
     assert sum(name.startswith("native/build/") for name in libraries) == 1
-    assert sum(name.startswith("mpi/interface/build/") for name in libraries) == 5
+    client_names = {Path(name).name for name in libraries if name.startswith("mpi/interface/")}
+    assert client_names == {Path(name).name for name in read_files(build_libraries())}
     assert run_command(tmp_path, command, "--version").startswith("tideover ")

@@ -34,6 +34,8 @@ def test_clean_keeps_newest_store_checkpoint(job, options):
     launcher = job.start_model(*options)
     job.wait_for_step(10)
     require_success(job.try_command("checkpoint"), "the store has a checkpoint")
+    while not list_store_steps(job):  # Under load, a cut may be within a step.
+        job.run_command("checkpoint")
     job.gates.release()
     require_success(launcher, "the job finishes")
     steps = require_precondition(list_store_steps(job), "a store checkpoint exists")

@@ -182,7 +182,15 @@ class JobOptions:
         ),
     ] = 0
     ranks_per_node: Annotated[
-        int, create_count_option("R", 1, "The ranks of each node.", show_default="1, or from -n")
+        int,
+        create_count_option(
+            "R",
+            1,
+            "The ranks of each node.",
+            "--ranks-per-node",
+            "-ppn",
+            show_default="1, or from -n",
+        ),
     ] = 0
     spares: Annotated[int, create_count_option("K", 0, "Idle nodes kept ready.")] = 1
     store: StoreOption = DEFAULT_STORE

@@ -87,7 +87,8 @@ def run_program(
     if result.was_finished:
         detail = f", and its output is in {output_location}" if has_output(result.store) else ""
         print_message(
-            f"the job {node.job_name!r} has already finished{detail}. Use --fresh to run it again."
+            f"the job {node.job_name!r} has already finished{detail}. Nothing was run, "
+            "even if a variable has changed. Use --fresh to run it again."
         )
     elif outcome.state == "finished":
         detail = f"output: {output_location}" if has_output(result.store) else "it wrote no files"

@@ -14,6 +14,7 @@ from tideover.agent.startup.runs import is_run_id_used
 from tideover.agent.startup.upgrade import upgrade_job
 from tideover.archive.released.jobs import is_released_job
 from tideover.errors import ConfigurationError, CorruptDataError
+from tideover.filesystem.inputs.changes import list_changed_inputs
 from tideover.launcher.deletion import LAUNCHED_NODE_ID, discard_job, get_deletion_silence
 from tideover.launcher.job_lock import JobLock, JobRunningError, create_running_error, lock_job
 from tideover.launcher.settings import ClusterSettings
@@ -74,6 +75,12 @@ def prepare_job(settings: ClusterSettings, lock: JobLock | None = None) -> tuple
     if tail.kind != "finish":
         record_store_copy(store, job)
     elif tail.output and not is_released_job(job):
+        if paths := list_changed_inputs(store, job.job_id):
+            raise ConfigurationError(
+                f"the job has finished, but {len(paths)} of the files that it read have changed "
+                f"since, such as {paths[0]!r}; nothing was run. Choose another --job, or discard "
+                "its output with --fresh."
+            )
         check_finished_output(store, node, job, tail.output.checkpoint_id)
     return store, tail
 

@@ -57,6 +57,11 @@ def is_below(path: bytes, directories: Iterable[bytes]) -> bool:
     return any((path + b"/").startswith(item.rstrip(b"/") + b"/") for item in directories)
 
 
+def get_directory_name(path: bytes, name: bytes) -> str:
+    """Return the name of the record of a directory, or with a `name` of that entry alone."""
+    return compute_digest(path + b"//" + name).hex()
+
+
 def get_span_name(path: bytes, entry: InputEntry, index: int) -> str:
     """Return a name that differs between the groups' own versions of a private file."""
     return compute_digest(msgspec.msgpack.encode((path, entry.size, entry.mtime_ns, index))).hex()

@@ -29,6 +29,7 @@ from tideover.filesystem.inputs.records import (
     InputEntry,
     InputSpan,
     create_input_error,
+    get_directory_name,
     get_span_name,
     is_below,
     read_verified_block,
@@ -103,7 +104,7 @@ class InputRegistry:
         if not name and (indexed := self.create_index().get(path)) is not None:
             return bytes(indexed)
         owner = self._settings.group if self._is_private(path) else "all"
-        key = f"{self._prefix}/directories/{owner}/{compute_digest(path + b'//' + name).hex()}"
+        key = f"{self._prefix}/directories/{owner}/{get_directory_name(path, name)}"
         scan = functools.partial(scan_directory, path, name, self._hidden_paths)
         return read_or_create_record(self._store, key, scan)
 
