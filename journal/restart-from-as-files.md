@@ -30,3 +30,9 @@ Whatever else the steps have changed is refused by name. The walk that finds it 
 Depending on the `mpich` wheel would put an `mpiexec` on the path, and mpi4py would prefer its library to the cluster's. Instead
 `tideover.init()` falls back to tideover's own library, with a small server process. The README's program with 1,000 steps then takes 1.2 s
 (measured once). An import of mpi4py or Veros ahead of that call still fails on such a machine.
+
+## An independent test
+
+An independent tester (a language model) found extensions that exited with 0 and differed from a longer run: the pointers of an MPI file, a
+window's memory, an open SQLite transaction, and pyplot's current figure. The walk had treated MPI's objects as constants, and any descriptor
+as a position. All are now refused. Two correct programs, with a lazy xarray input and with zarr, were refused for caches, and now pass.

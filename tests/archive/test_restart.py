@@ -266,6 +266,31 @@ def test_message_between_steps_is_refused(job, step):
     assert "sent and not received" in run_model(job, *IMPORT).stderr
 
 
+def test_state_of_libraries_is_refused(job):
+    setup = """
+    import sqlite3
+    import matplotlib.pyplot as plt
+    output = MPI.File.Open(comm, "records", MPI.MODE_CREATE | MPI.MODE_WRONLY)
+    state["input"] = MPI.File.Open(comm, "model.py")
+    window, halo_window = MPI.Win.Allocate(8, comm=comm), MPI.Win.Create(state["u"], comm=comm)
+    database = sqlite3.connect(f"{comm.rank}.db")
+    database.execute("create table rows (step)")
+    """
+    step = """
+    output.Write_ordered(state["u"])
+    state["input"].Read(bytearray(1))
+    window.tomemory()[0] = step + 1
+    database.execute("insert into rows values (1)")
+    plt.plot([step])
+    """
+    job.write_program(setup, step, step_count=2)
+    run_job(job, "source", *OPTIONS, "model.py", 0)
+    error = run_model(job, *IMPORT).stderr
+    names = ("output", "state['input']", " window", "database", "pyplot's figures", "0.db")
+    assert [name for name in names if name not in error] == [], error
+    assert "halo_window" not in error
+
+
 def test_until_that_changes_the_state_is_not_called_twice(job):
     source = """
     import tideover

@@ -133,7 +133,8 @@ class CheckpointImport:
             if record.changed_names:
                 self._refuse(
                     f"the steps of rank {rank} have changed variables outside the state: "
-                    f"{_format_names(record.changed_names)}. Put them in the state"
+                    f"{_format_names(record.changed_names)}. Keep such values in the state and "
+                    "close such files within the step"
                 )
             start_time_ns = max(start_time_ns, record.start_time_ns)
             yield rank, image

@@ -58,6 +58,12 @@ class StoredJob:
         commits = self._list_readable_commits()
         return [item for item in commits if checkpoints.list_bundles(item.checkpoint_id)]
 
+    def list_resumable_commits(self) -> list[Commit]:
+        """Return the store commits of a job that has not finished, newest first."""
+        if (tail := self._log.read_tail()) is None or tail.kind == "finish":
+            return []
+        return [commit for commit in tail.commits if commit.level == "store"]
+
     def _list_readable_commits(self) -> list[Commit]:
         """Return those at a step boundary, and without `job.run` the one after the ranks' exit."""
         tail = self._log.read_tail()

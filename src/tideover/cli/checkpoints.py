@@ -38,5 +38,10 @@ def list_checkpoints(
         ]
         rows.insert(0, ("STEP", "SIZE", "START A NEW JOB WITH"))
         print(format_table(rows))
+    elif commits := stored_job.list_resumable_commits():
+        print(
+            f"the job {job_name!r} has no checkpoint at a step boundary in the store; its last "
+            f"stored one, of step {commits[0].step}, serves only to resume it"
+        )
     else:
         print(f"the job {job_name!r} has no checkpoint in the store")

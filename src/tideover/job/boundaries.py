@@ -14,7 +14,7 @@ from tideover.job import records
 from tideover.job.discards import Discards
 from tideover.job.generators import encode_generators
 from tideover.job.index import index_value
-from tideover.job.open_files import describe_open_files
+from tideover.job.open_files import describe_open_files, list_native_outputs
 from tideover.job.steps import StepCounter
 from tideover.job.variables import Variables, compute_state_digest
 from tideover.protocol.steps import Stage
@@ -84,6 +84,7 @@ class Boundaries:
             record.outside_labels = list(changes.former_entries)
             record.generators = encode_generators()
             record.open_files = describe_open_files()
+            record.changed_names += list_native_outputs(record.open_files)
         except Exception as error:  # The timing of a checkpoint must not decide on a failure.
             record.obstacle = _describe_error(error)
             index.state = index.state or record.obstacle

@@ -16,7 +16,7 @@ from tideover.filesystem.settings import IMPORT_DIRECTORY
 from tideover.job import records
 from tideover.job.discards import Discards
 from tideover.job.generators import restore_generators
-from tideover.job.open_files import FileContinuation
+from tideover.job.open_files import FileContinuation, list_mapped_paths
 from tideover.job.variables import Variables
 from tideover.state.codec import StateOrigins, restore_arrays, restore_state
 from tideover.state.memory import get_address_range
@@ -96,9 +96,10 @@ class Import:
     def _replace_files(self, continuation: FileContinuation) -> None:
         """Rank 0 changes the names. A file that set-up has created keeps its inode."""
         comm, copies = self.comm, []
-        reports = comm.gather((continuation.kept_paths, _list_mapped_paths()))
+        reports = comm.gather((continuation.kept_paths, list_mapped_paths()))
         if comm.rank == 0:
             kept_paths = {Path(os.fsdecode(path)) for paths, _ in reports for path in paths}
+            # Only the group that maps a file may write it.
             writers = {path: rank for rank, (_, paths) in enumerate(reports) for path in paths}
             for path in map(os.fsdecode, self.description.removed_paths):
                 _remove_path(Path(path))
@@ -108,20 +109,13 @@ class Import:
                 _remove_own_files(source, target, kept_paths | roots.keys())
             for target, source in roots.items():
                 copies += [
-                    (writers.get(str(pair[1]), index % comm.size), *pair)
+                    (writers.get(bytes(pair[1]), index % comm.size), *pair)
                     for index, pair in enumerate(_move_files(source, target))
                 ]
         for rank, source, target in comm.bcast(copies):
             if rank == comm.rank:
                 _overwrite_file(source, target)
         comm.Barrier()
-
-
-def _list_mapped_paths() -> set[str]:
-    """Only the group that maps a file may write it."""
-    with open("/proc/self/maps", "rb") as mappings:
-        rows = [line.rstrip(b"\n").split(maxsplit=5) for line in mappings]
-    return {os.fsdecode(row[-1]) for row in rows if row[1].endswith(b"s")}
 
 
 def _remove_path(path: Path) -> None:

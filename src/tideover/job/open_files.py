@@ -60,6 +60,20 @@ def describe_open_files() -> list[OpenFile]:
     return msgspec.msgpack.decode(reply, type=list[OpenFile])
 
 
+def list_mapped_paths() -> set[bytes]:
+    """Return the files of this process's shared mappings."""
+    with open("/proc/self/maps", "rb") as mappings:
+        rows = [line.rstrip(b"\n").split(maxsplit=5) for line in mappings]
+    return {row[-1] for row in rows if row[1].endswith(b"s")}
+
+
+def list_native_outputs(files: list[OpenFile]) -> list[str]:
+    """Name the outputs whose position and cache may be in a library's memory."""
+    known_paths = list_mapped_paths() | {file.path for file in files if file.has_file_object}
+    paths = {file.path for file in files if file.is_writable} - known_paths
+    return [f"the native writer of {os.fsdecode(path)}" for path in sorted(paths)]
+
+
 def _omit_structured_files(descriptors: list[Descriptor]) -> list[Descriptor]:
     """Closing another descriptor of a file would release the program's POSIX locks."""
     others = []

@@ -5,6 +5,7 @@ its result serves only to refuse an import.
 """
 
 import bisect
+import contextlib
 import enum
 import functools
 import gc
@@ -38,6 +39,7 @@ _OPAQUE_PACKAGES = frozenset(
     """_abc _csv _io _thread abc asyncio concurrent ctypes _ctypes h5netcdf h5py llvmlite logging
     mpi4py netCDF4 numba pathlib re tempfile threading tqdm typing weakref _weakrefset""".split()  # noqa: SIM905
 )
+_OPAQUE_MODULES = ("tideover.job.", "numcodecs.", "zarr.codecs.", "xarray.backends.")
 # The garbage collector lists all that their native objects refer to.
 _TRANSPARENT_PACKAGES = frozenset({"builtins", "collections", "functools", "itertools", "_queue"})
 _BASE_KEY = ".base"
@@ -89,7 +91,7 @@ class Variables:
                 self._digests[key] = _compute_digest(visit)
                 if visit.is_in_state and _is_mutable(type(value)):
                     self._entry_names[key] = visit.name
-                if has_state_dict(value) or type(value).__module__ == "mpi4py.MPI":
+                if has_state_dict(value) or _is_mpi_object(value):
                     self._references[key] = _create_reference(value)
         self._tokens = {name: _get_token(value) for name, value in self._list_roots()}
 
@@ -126,6 +128,12 @@ class Variables:
         is_discarded, changes = _create_range_test(discarded_ranges), Changes(names, [], {})
         for visit in visits:
             key, value = id(visit.value), visit.value
+            if _is_mpi_object(value):  # An import keeps that of set-up, even in the state.
+                memory = _get_window_memory(value)
+                is_carried = key not in self._digests or (memory.size and is_saved(memory))
+                if not is_carried and _compute_digest(visit) != self._digests[key]:
+                    names.append(visit.name)
+                continue
             if visit.is_in_state or visit.is_base or (_is_plain_array(value) and is_saved(value)):
                 continue
             if key in self._entry_names and key in self._labels:
@@ -150,6 +158,9 @@ class Variables:
                         if type(value) is not types.ModuleType
                     ]
         roots += [(f"os.environ[{name!r}]", value) for name, value in os.environ.items()]
+        pyplot_figures = getattr(sys.modules.get("matplotlib._pylab_helpers"), "Gcf", None)
+        if pyplot_figures and pyplot_figures.figs:
+            roots.append(("pyplot's figures", pyplot_figures.figs))
         return [*roots, ("the current directory", os.readlink("/proc/self/cwd"))]
 
     def _walk(self) -> Iterator[_Visit]:
@@ -194,6 +205,16 @@ def _walk_objects(state: object, roots: Children) -> Iterator[_Visit]:
                 queue.append((child_name[:MAX_NAME_LENGTH], _hash_name(key, label), child))
 
 
+def _is_mpi_object(value: object) -> bool:
+    return type(value).__module__ == "mpi4py.MPI"
+
+
+def _get_window_memory(value: Any) -> Array:
+    """Return the local bytes of an MPI window, and none for any other MPI object."""
+    is_window = type(value).__name__ == "Win" and bool(value)
+    return np.frombuffer((is_window and value.tomemory()) or b"", np.uint8)
+
+
 def _is_mutable(kind: Any) -> bool:
     is_shared = kind.__module__ == "mpi4py.MPI" or issubclass(kind, enum.Enum)
     return kind.__hash__ in (None, object.__hash__) and not is_shared
@@ -211,7 +232,7 @@ def _list_children(value: Any) -> Children:
     """Return the objects that `value` refers to, each with the suffix of its name."""
     kind = type(value)
     package = str(kind.__module__).partition(".")[0]
-    if kind in _ATOM_TYPES or package in _OPAQUE_PACKAGES or _is_runtime_type(kind):
+    if kind in _ATOM_TYPES or package in _OPAQUE_PACKAGES or _is_opaque_type(kind):
         return []
     if issubclass(kind, _CODE_TYPES):
         return _list_definition_children(value)
@@ -231,12 +252,14 @@ def _list_children(value: Any) -> Children:
                     children.append((f".{key}", member.__get__(value)))
                 except AttributeError:
                     continue
+    if package == "xarray":  # A read creates these.
+        return [item for item in children if item[0] not in ("._attrs", "._encoding") or item[1]]
     return children
 
 
-def _is_runtime_type(kind: type) -> bool:
+def _is_opaque_type(kind: type) -> bool:
     is_internal = kind in (types.FrameType, types.TracebackType, types.MappingProxyType)
-    return is_internal or str(kind.__module__).startswith("tideover.job.")
+    return is_internal or str(kind.__module__).startswith(_OPAQUE_MODULES)
 
 
 def _list_definition_children(value: Any) -> Children:
@@ -313,6 +336,16 @@ def _compute_digest(visit: _Visit) -> int:
 def _read_content(value: Any) -> Any:
     """Return a buffer with what the children of `value` do not show."""
     kind = type(value)
+    if _is_mpi_object(value):
+        if kind.__name__ == "File" and value:
+            is_first_rank = (group := value.Get_group()).rank == 0
+            group.Free()
+            # Any other rank would ask that one for the shared pointer.
+            return b"%d %d" % (value.Get_position(), is_first_rank and value.Get_position_shared())
+        return _get_window_memory(value)
+    if kind.__module__ == "sqlite3" and kind.__name__ == "Connection":
+        with contextlib.suppress(Exception):  # It is closed.
+            return b"%d" % value.total_changes
     if (items := _get_sequence(value)) is not None:
         return marshal.dumps(items, 2) if _is_bulk(items) else b""
     if issubclass(kind, np.ndarray):
