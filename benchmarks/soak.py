@@ -1,8 +1,8 @@
 """Long fault runs on real processes, each verified against an uninterrupted run.
 
 python -m benchmarks.soak faults --count 1000     every kind, selector and trigger, overlapping
-python -m benchmarks.soak images --count 300      the same for a C model under process images
-python -m benchmarks.soak stencil --count 300     the same for the stencil, with zero-copy capture
+python -m benchmarks.soak compiled --count 300    the same for a C model, against MPICH
+python -m benchmarks.soak stencil --count 300     the same for the stencil
 python -m benchmarks.soak veros --count 300       the same for Veros's ACC set-up
 python -m benchmarks.soak squeeze                 8 of 64 nodes of the scaled lab are reclaimed
 python -m benchmarks.soak endurance               1,500 checkpoints and 200 replacements
@@ -26,9 +26,8 @@ from pathlib import Path
 import psutil
 
 from benchmarks.scaled_lab import NOTICE_SECONDS, PIECE_BYTES, ScaledLab
-from tests.compiled import builds
-from tests.harness import gated_jobs
-from tests.harness.commands import read_files
+from tests.harness import builds, gated_jobs
+from tests.harness.commands import assert_equal_files, read_files
 from tests.harness.workload import FaultDriver, Workload
 from tests.veros.test_faults import ACC, run_references
 from tideover.protocol import history
@@ -65,13 +64,44 @@ PHASE_SELECTORS = {
 FAULTS_PER_BURST = 6
 BURST_SECONDS = 1.5
 STEP_SECONDS = 0.05
-GATE_LEAD_SECONDS = 20  # Far more than the delay of the event log.
+LEAD_STEP_COUNT = 50
+FINISH_TIMEOUT_SECONDS = 3600
 BOOT_DELAYS_S = [0, 0.3, 0, 0.1, 1.2]
 FAULT_OPTIONS = (
     *("--spares=2", "--failure-timeout=1s", "--pack-delay=1s", "--notice=2s"),
     *("--checkpoint-interval=300ms", "--store-interval=1s"),
     *("--store-bandwidth=50MB/s", "--link-bandwidth=50MB/s"),
 )
+C_SECTIONS = {
+    "declarations": """
+        #include <arpa/inet.h>
+        /* The C form of `is_last_step` of tests/harness/programs/gate.py, for rank 0. */
+        static int is_last_step(int step) {
+            if (getenv("GATE_STEP_COUNT")) return step == atoi(getenv("GATE_STEP_COUNT"));
+            int port = atoi(getenv("GATE_PORT")), descriptor = socket(AF_INET, SOCK_STREAM, 0);
+            struct sockaddr_in address = {AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+            char response = 0;
+            CHECK(!connect(descriptor, (struct sockaddr *)&address, sizeof address));
+            dprintf(descriptor, "step 0 %d\\n", step - 1);
+            CHECK(read(descriptor, &response, 1) == 1 && !close(descriptor));
+            return response == '1';
+        }
+    """,
+    "setup": """
+        sprintf(path, "records.%d", rank), file = fopen(path, "w");
+        int length = rank == 1 ? 1 << 20 : 1 << 14;
+        double *field = calloc(length, sizeof *field);
+    """,
+    "step": """
+        u += (field[step * 509L % length] += total) / 1e9;
+        fprintf(file, "%d %a\\n", step, u);
+        if (step % 10 == 0) printf("rank %d step %d %a\\n", rank, step, u), fflush(stdout);
+        int is_last = rank == 0 && is_last_step(step);
+        MPI_Bcast(&is_last, 1, MPI_INT, 0, MPI_COMM_WORLD);
+        if (is_last) break;
+    """,
+    "end": "for (int index = 0; index < length; index++) u += field[index];",
+}
 
 
 def choose_weighted(generator, weights):
@@ -162,7 +192,6 @@ def run_faults(job, arguments):
     job.workload = Workload(step_count, 0, STEP_SECONDS, output_interval=10)
     job.start_workload(
         *FAULT_OPTIONS,
-        f"--takeover={arguments.takeover}",
         *["--cache-memory=1B"] * (arguments.seed % 4 == 3),  # Every bundle is on the disk.
         events=events,
         nodes=arguments.nodes,
@@ -171,21 +200,17 @@ def run_faults(job, arguments):
         boot_delays_s=BOOT_DELAYS_S,
     )
     run_until(job, seconds)
-    print_summary(job.verify())
+    job.release()
+    job.launcher.wait(FINISH_TIMEOUT_SECONDS)
     print_faults(job, events)
+    print_summary(job.verify())
 
 
-def set_last_step(job):
-    """End the program at a step that no rank has reached, and that no rollback changes."""
-    highest = max(job.read_events(history.StepReached), key=lambda entry: entry.step)
-    step_count = highest.step + math.ceil(
-        GATE_LEAD_SECONDS / max(highest.step_seconds, STEP_SECONDS)
-    )
-    (job.directory / f"gate-{step_count}").touch()
+def run_gated_program(job, arguments, *program):
+    """Run a program that reports its steps, and end it after the faults.
 
-
-def run_gated_program(job, arguments, *program, open_gate=set_last_step):
-    """Run a program that `open_gate` ends after the faults. Return the summary and the events."""
+    Return the summary and the events.
+    """
     events = create_events(arguments.seed, arguments.count, arguments.period)
     seconds = max(event.get("time_s", 0) for event in events) + arguments.period
     events = [{"time_s": 0, **event} for event in events]
@@ -197,32 +222,26 @@ def run_gated_program(job, arguments, *program, open_gate=set_last_step):
     )
     run_until(job, seconds)
     job.wait_for_commit()
-    open_gate(job)
+    # No rank has reached this step, and no rollback changes it.
+    job.gates.final_step_count = max(gated_jobs.read_trace(job, 0)) + LEAD_STEP_COUNT
+    job.launcher.wait(FINISH_TIMEOUT_SECONDS)
     return job.finish(), events
 
 
-def run_images(job, arguments):
-    executable = builds.build_unmodified(job.directory, "process_state.c")
-    inputs = {"forcing/values": "Any text serves as the forcing."}
-    job.environment["CONTROL_DIRECTORY"] = str(job.directory)
-    program = ["--ignore-file", "trace.[0-9]*", "--exec", executable, 0, round(STEP_SECONDS * 1e6)]
-    summary, events = run_gated_program(
-        job, arguments, *builds.write_inputs(job, inputs), *program, open_gate=gated_jobs.open_gate
+def run_compiled(job, arguments):
+    executable = builds.build_model(job, "c", 1 << 30, STEP_SECONDS, **C_SECTIONS)
+    summary, events = run_gated_program(job, arguments, executable)
+    builds.build_model(job, "c", 1 << 30, 0, **C_SECTIONS)
+    directory = job.run_mpiexec(
+        arguments.nodes * arguments.ranks_per_node,
+        executable,
+        executable=builds.CONDA_PROGRAMS / "mpiexec",
+        GATE_STEP_COUNT=str(job.gates.final_step_count),
     )
-    files = read_files(job.output_path)
-    rank_count = arguments.nodes * arguments.ranks_per_node
-
-    def run_reference(step_count):
-        shutil.rmtree(job.directory / "reference", ignore_errors=True)
-        command = [executable, step_count]
-        return builds.run_reference(job, builds.WHEEL_PROGRAMS, rank_count, command, inputs)
-
-    step_count = len(files["records.0"]) // 8
-    assert files == run_reference(step_count)[0], "the files differ from those under mpiexec"
-    # After a rollback behind the open gate, the model ends before steps that it has printed.
-    printed_step_count = max(step_count, job.launcher.stdout.count("rank 0: step "))
-    assert printed_step_count == step_count or summary["revocation_count"]
-    expected_lines = run_reference(printed_step_count)[1].splitlines()
+    inputs = read_files(job.directory)
+    expected = {name: data for name, data in read_files(directory).items() if name not in inputs}
+    assert_equal_files(job.read_output(), expected)
+    expected_lines = gated_jobs.read_reference_lines(directory)
     assert Counter(job.launcher.stdout.splitlines()) == Counter(expected_lines)
     print_summary(summary)
     print_faults(job, events)
@@ -363,9 +382,8 @@ def parse_arguments():
         seed=1,
         count=1100,
         period=4.5,
-        takeover="live",
     )
-    add_command("images", run_images, nodes=4, ranks_per_node=2, seed=1, count=300, period=4.5)
+    add_command("compiled", run_compiled, nodes=4, ranks_per_node=2, seed=1, count=300, period=4.5)
     add_command("stencil", run_stencil, nodes=4, ranks_per_node=2, seed=1, count=300, period=4.5)
     add_command("veros", run_veros, nodes=4, ranks_per_node=1, seed=1, count=300, period=9.0)
     add_command("squeeze", run_squeeze, nodes=64, ranks_per_node=4, time_scale=60.0)
@@ -384,11 +402,13 @@ def parse_arguments():
 
 def main():
     arguments = parse_arguments()
-    job = FaultDriver(Path(tempfile.mkdtemp(prefix="tideover-soak-")))
-    print(f"the job's directory is {job.directory}; it is kept after a failure", flush=True)
+    root = Path(tempfile.mkdtemp(prefix="tideover-soak-"))
+    (root / "launch").mkdir()
+    job = FaultDriver(root / "launch", root)
+    print(f"the job's directory is {root}; it is kept after a failure", flush=True)
     with contextlib.closing(job):
         arguments.function(job, arguments)
-    shutil.rmtree(job.directory)
+    shutil.rmtree(root)
 
 
 if __name__ == "__main__":
