@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pytest
 
-from tests.harness.commands import read_files
 from tests.harness.driver import JOB_NAME, STENCIL
 from tideover.cli.main import main
 
@@ -45,7 +44,7 @@ def test_the_lab_s_plan_is_printed_and_plotted(run_plan, tmp_path):
     exit_code, output = run_plan("--output", "plan.html")
     assert exit_code == 0
     assert re.search(r"--nodes +64 +default", output)
-    assert re.search(r"^55.6s .* #{20,}\+*\.+$", output, re.MULTILINE)
+    assert re.search(r"^55.9s .* #{20,}\+*\.+$", output, re.MULTILINE)
     assert "--spares 1 --replicas 2 --checkpoint-interval auto" in output
     assert "235 GB of memory and 80 GB of disk" in output
     assert "or with 126 GB and a fast local disk of 160 GB" in output
@@ -135,10 +134,11 @@ def test_a_finished_job_gives_the_inputs(job, read_plan):
     plan = read_plan("--store", job.store_path, "--nodes", 6, "--reclaim-interval", "never")
     inputs, origins = plan["inputs"], plan["origins"]
     assert (inputs["node_count"], inputs["ranks_per_node"]) == (6, 1)
-    # A piece also has the halo buffers and the generators.
-    assert 8 * 64**3 < inputs["state_bytes"] < 1.1 * 8 * 64**3
-    bundle_bytes = max(map(len, read_files(job.store_path / JOB_NAME / "checkpoints").values()))
-    assert inputs["state_bytes"] == pytest.approx(bundle_bytes, abs=16_384)
+    # The size is that of an image with its interpreter, not that of the final state alone.
+    pieces = (job.store_path / JOB_NAME / "checkpoints").rglob("*.piece")
+    image_bytes = max(path.stat().st_size for path in pieces)
+    assert image_bytes > 5 * 8 * 64**3
+    assert inputs["state_bytes"] == pytest.approx(image_bytes, rel=0.1)
     assert inputs["duration_seconds"] == pytest.approx(150 * inputs["step_seconds"])
     names = ("step_seconds", "pause_seconds", "link_bytes_per_second", "store_bytes_per_second")
     assert {origins[name] for name in names} == {"measured"}

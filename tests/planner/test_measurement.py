@@ -1,8 +1,10 @@
 """Costs that are read from the event log of a simulated job, whose true costs are known."""
 
+from bisect import bisect
 from statistics import median
 
 import pytest
+from msgspec.structs import replace
 
 from tests.simulation.run import run_scenario
 from tests.simulation.scenarios import Fault, Scenario
@@ -15,7 +17,18 @@ from tideover.protocol.records import FORMAT_VERSION, Commit, JobDescription
 
 def measure_world(world, entries):
     records = world.store.records
-    return measure_inputs(records[0].job, records[-1].newest_commit, condense_entries(entries))
+    commit = records[-1].newest_commit
+    return measure_inputs(records[0].job, commit, commit, condense_entries(entries))
+
+
+def delay_resumptions(entries, seconds):
+    """Return `entries` as if each takeover and recovery had taken `seconds` longer."""
+    first_times = {}
+    for entry in entries:
+        if isinstance(entry, history.Resumed):
+            first_times.setdefault((entry.generation, entry.position), entry.time)
+    times = sorted(first_times.values())
+    return [replace(item, time=item.time + seconds * bisect(times, item.time)) for item in entries]
 
 
 @pytest.mark.parametrize("time_spread", [0.2, 0.5])
@@ -42,7 +55,10 @@ def test_costs_and_reclaims_are_recovered_from_the_log(time_spread):
     assert values["boot_seconds"] == pytest.approx(median(world.boot_durations[:3]), rel=0.05)
     # A commit waits for the slowest of three transfers, whose times vary by `time_spread`.
     assert 1.5 < values["state_bytes"] / values["link_bytes_per_second"] < 1.5 * (1 + time_spread)
-    assert 0.5 < values["restore_seconds"] < 3
+    # The simulator loads a bundle in no time.
+    assert values["restore_seconds"] < 0.1
+    delayed = measure_world(world, delay_resumptions(world.entries, seconds=2))
+    assert delayed["restore_seconds"] == pytest.approx(2, abs=1.5 * 2 * time_spread)
 
     without_steps = [item for item in world.entries if not isinstance(item, history.StepReached)]
     with pytest.raises(ConfigurationError, match="no measured costs yet"):
@@ -78,7 +94,7 @@ def test_slower_steps_during_copies_and_flushes_become_costs():
         holders=(("a", "b"),),
         largest_group_bytes=1000,
     )
-    values = measure_inputs(job, commit, sorted(entries, key=lambda entry: entry.time))
+    values = measure_inputs(job, commit, commit, sorted(entries, key=lambda entry: entry.time))
     expected = {
         "step_seconds": 0.2,
         "replication_seconds": 2,

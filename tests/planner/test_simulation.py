@@ -12,7 +12,7 @@ from tideover.planner.simulation import Simulation
 from tideover.planner.timing import LINK_EFFICIENCY
 from tideover.protocol.parameters import Parameters
 
-# A transfer takes 10 s, a flush 40 s and a commit 11 s. The last safe moment leaves 36 s.
+# A transfer takes 10 s, a flush 40 s and a commit 11 s. The last safe moment leaves 34 s.
 INPUTS = Inputs(
     node_count=4,
     ranks_per_node=10,
@@ -78,10 +78,10 @@ def test_a_notice_that_is_shorter_than_a_transfer_causes_a_rollback():
 def test_without_a_spare_the_job_waits_from_the_last_safe_moment():
     notice = [Loss(230, 1, 120)]
     outcome = simulate(notice, boot_seconds=150, spare_count=0)
-    assert get_losses(outcome) == pytest.approx({"capacity": 150 - 84, "takeovers": 12})
+    assert get_losses(outcome) == pytest.approx({"capacity": 150 - 86, "takeovers": 12})
     assert outcome.node_seconds == pytest.approx(4 * outcome.wall_seconds - 30)
     delayed = simulate(notice, boot_seconds=150, spare_count=0, shortages=((200, 300),))
-    assert delayed.lost_seconds["capacity"] == pytest.approx(150 - 84 + 70)
+    assert delayed.lost_seconds["capacity"] == pytest.approx(150 - 86 + 70)
 
 
 def test_the_loss_of_all_holders_restores_from_the_store():

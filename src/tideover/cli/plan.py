@@ -114,7 +114,7 @@ def plan_job(
     is_paced = origins["store_bytes_per_second"] != "measured"
     parameters = create_parameters(
         dataclasses.replace(
-            settings, nodes=inputs.node_count, ranks_per_node=inputs.ranks_per_node
+            settings, rank_count=0, nodes=inputs.node_count, ranks_per_node=inputs.ranks_per_node
         ),
         time_scale,
         inputs.store_bytes_per_second if is_paced else None,
@@ -127,6 +127,7 @@ def plan_job(
 
 
 def _measure_job(location: str, job: str | None, token_file: Path | None) -> dict[str, Any]:
+    from tideover.analysis.commits import find_sample_commit
     from tideover.analysis.condensing import condense_entries
     from tideover.cli.job_lookup import open_job
     from tideover.planner.measurement import measure_inputs
@@ -134,7 +135,9 @@ def _measure_job(location: str, job: str | None, token_file: Path | None) -> dic
 
     _, client = open_job(location, job, token_file)
     entries = condense_entries(iterate_events(client.store, skips_corrupt=True))
-    return measure_inputs(client.job, client.read_tail().newest_commit, entries)
+    tail = client.read_tail()
+    sample = find_sample_commit(client.log, tail)
+    return measure_inputs(client.job, sample, tail.newest_commit, entries)
 
 
 def _print_plan(plan: "Plan", is_json: bool) -> None:

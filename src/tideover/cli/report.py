@@ -40,6 +40,7 @@ def write_report(
     """Write a job's progress, nodes, time lost and problems as one HTML page."""
     from tideover.admin.client import JobClient, query_status, read_stored_status
     from tideover.analysis.bill import Prices
+    from tideover.analysis.commits import find_sample_commit
     from tideover.analysis.log_scan import read_condensed_entries
     from tideover.analysis.report.bill import estimate_bill
     from tideover.analysis.report.page import render_page
@@ -61,7 +62,9 @@ def write_report(
     gc.disable()
     entries = read_condensed_entries(open_job_store, skips_corrupt=True)
     client, prices = JobClient(job_store, None), Prices(node_hour=spot_price)
-    estimator = functools.partial(estimate_bill, client.job, client.read_tail(), prices=prices)
+    tail = client.read_tail()
+    commit = find_sample_commit(client.log, tail)
+    estimator = functools.partial(estimate_bill, client.job, tail, commit, prices=prices)
     status, is_live = live_status or stored_status, live_status is not None
     page = render_page(job_name, status, entries, is_live, estimator)
     write_page_file(path, page)

@@ -19,17 +19,25 @@ MIN_RECLAIM_COUNT = 3
 
 
 def measure_inputs(
-    job: JobDescription, commit: Commit | None, entries: Sequence[history.Entry]
+    job: JobDescription,
+    commit: Commit | None,
+    newest: Commit | None,
+    entries: Sequence[history.Entry],
 ) -> dict[str, Any]:
-    """Return fields of `Inputs`, from the newest `commit` and the `entries`, sorted by time."""
+    """Return fields of `Inputs`, from the `entries`, sorted by time.
+
+    `commit` gives the size of a checkpoint, and `newest` the step count of a finished job.
+    """
     index = EventIndex(entries)
     samples = [entry for entry in index.select(history.StepReached) if entry.step_seconds > 0]
-    if commit is None or not samples:
+    if commit is None or newest is None or not samples:
         raise ConfigurationError(
             "the job has no measured costs yet: it needs a committed checkpoint and more than a "
             "second of steps"
         )
-    losses, spans = compute_losses(index), _Spans(index)
+    # From format 3 on, the final commit holds no process, so its times say nothing about others.
+    ignored_id = newest.checkpoint_id if newest.is_final and newest.cut_number else None
+    losses, spans = compute_losses(index), _Spans(index, ignored_id)
     step_seconds, slowdowns = _measure_slowdowns(samples, spans, losses)
     copy_count = max(1, len(commit.holders[0]) - 1)
     values: dict[str, Any] = {
@@ -37,7 +45,7 @@ def measure_inputs(
         "ranks_per_node": job.group_size,
         "state_bytes": commit.largest_group_bytes,
         "step_seconds": step_seconds,
-        "duration_seconds": commit.step * step_seconds if commit.is_final else None,
+        "duration_seconds": newest.step * step_seconds if newest.is_final else None,
         "pause_seconds": _find_median(spans.pause_seconds),
         "flush_slowdown": slowdowns.get("flush"),
     }
@@ -64,8 +72,9 @@ class _Spans:
         copy_holds: From the first capture of a takeover with a ready spare until the ranks resume.
     """
 
-    def __init__(self, index: EventIndex) -> None:
+    def __init__(self, index: EventIndex, ignored_id: str | None) -> None:
         captures = group_by(index.select(history.Captured), lambda entry: entry.checkpoint_id)
+        captures.pop(ignored_id or "", None)
         commits = [item for item in index.select(history.RecordAppended) if item.kind == "commit"]
         phases = index.select(history.PhaseStarted)
         flush_times = [entry.time for entry in phases if entry.phase == "store_flush"]

@@ -8,19 +8,20 @@ from tideover.analysis.report.nodes import NodeHistory
 from tideover.analysis.summary import Summary
 from tideover.protocol.history import RecordAppended
 from tideover.protocol.placement import get_zone
-from tideover.protocol.records import JobDescription, KeepPolicy, Record
+from tideover.protocol.records import Commit, JobDescription, KeepPolicy, Record
 
 
 def estimate_bill(
     job: JobDescription,
     tail: Record,
+    commit: Commit | None,
     index: EventIndex,
     summary: Summary,
     nodes: Sequence[NodeHistory],
     prices: Prices,
 ) -> list[Item]:
-    """Every checkpoint counts with the size of the newest. The ranks' messages are not recorded."""
-    if (commit := tail.newest_commit) is None:
+    """Every checkpoint counts with the size of `commit`. The ranks' messages are not recorded."""
+    if commit is None:
         return []
     records = index.select(RecordAppended)
     usage = Usage(
