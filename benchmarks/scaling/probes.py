@@ -1,11 +1,11 @@
-"""Records what the event log omits: each store request, and when a node learns a cut's step."""
+"""Records what the event log omits: each store request, and when a node starts its capture."""
 
 import os
 import time
 from pathlib import Path
 from typing import NamedTuple
 
-from tideover.agent.ranks.captures import Captures
+from tideover.agent.sandboxes.cuts import SandboxCuts
 from tideover.store.directory import DirectoryStore
 
 PATH_VARIABLE = "SCALING_PROBE_PATH"
@@ -34,7 +34,7 @@ def install_probes():
 
         setattr(owner, name, record_call)
 
-    wrap_method(Captures, "start", "cut", lambda request: request.checkpoint_id)
+    wrap_method(SandboxCuts, "start_capture", "cut", lambda request: request.checkpoint_id)
     for name in STORE_METHODS:
         wrap_method(DirectoryStore, name, name, str)
 
