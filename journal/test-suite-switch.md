@@ -21,7 +21,7 @@ Process ids no longer change at a restore, so P5 is checked on the host: the sur
 Its files and each rank's lines must equal those under `mpiexec` in the same paths. Three entries declare a stop instead: a write outside the job.
 CI runs the compiled entries, the file `models` and every entry with an issue. `python -m tests.corpus` runs all.
 
-The programs were recorded by running the old tests with a harness that saves the program at the first `tideover` command. About 150 were then
+The programs were recorded by running the old tests with a harness that saves the program at the first `tideover` command. Many were then
 written or changed by hand: those of tests without a job, and those with a client, a gate file, or output from the clock.
 
 | Way to run | Result |
