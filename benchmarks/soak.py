@@ -63,6 +63,7 @@ PHASE_SELECTORS = {
 }
 FAULTS_PER_BURST = 6
 BURST_SECONDS = 1.5
+LAUNCH_SECONDS = 20  # A trace starts at the launch, which must get past the program's imports.
 STEP_SECONDS = 0.05
 LEAD_STEP_COUNT = 50
 FINISH_TIMEOUT_SECONDS = 3600
@@ -135,13 +136,15 @@ def create_fault(generator, time_s):
     return fault
 
 
-def create_events(seed, fault_count, period_seconds):
+def create_events(seed, fault_count, period_seconds, start_seconds=LAUNCH_SECONDS):
     """Return bursts of faults, one burst in each period, and two faults in the final output."""
     generator = random.Random(seed)
     events = [
         create_fault(
             generator,
-            1 + index // FAULTS_PER_BURST * period_seconds + generator.uniform(0, BURST_SECONDS),
+            start_seconds
+            + index // FAULTS_PER_BURST * period_seconds
+            + generator.uniform(0, BURST_SECONDS),
         )
         for index in range(fault_count)
     ]
@@ -178,6 +181,8 @@ def run_until(job, seconds):
     while time.time() < start_time + seconds:
         assert job.launcher.process.poll() is None, job.launcher.stderr[-4000:]
         time.sleep(0.2)
+    steps = {entry.step for entry in job.read_events(history.RecoveryFinished)}
+    print(f"recoveries started from {len(steps)} steps, up to {max(steps)}", flush=True)
 
 
 def print_summary(summary):
@@ -267,6 +272,9 @@ def run_veros(job, arguments):
 def print_faults(job, events):
     entries = job.read_events()
     injected = [entry for entry in entries if isinstance(entry, history.FaultInjected)]
+    assert any(entry.step for entry in entries if isinstance(entry, history.Loaded)), (
+        "no fault restored a step above 0; raise --period"
+    )
     print(f"injected {len(injected)} faults, {compute_overlap_share(entries):.0%} overlapping")
     for field in ("kind", "trigger"):
         injected_counts = Counter(getattr(entry, field) for entry in injected)

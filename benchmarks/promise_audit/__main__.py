@@ -1,112 +1,74 @@
-"""Audit the promises P1 to P6 under faults on this machine. Exits with 1 on a violation.
+"""Records what ranks send, receive, write and read under faults, and checks each promise.
 
-python -m benchmarks.promise_audit [--seed N] [--workload NAME] [OPTIONS OF TIDEOVER RUN]...
+Each seed is one job of about two minutes, and selects the defaults. Exits with 1 on a violation.
 """
 
 import argparse
+import contextlib
+import dataclasses
 import json
+import re
+import shutil
 import sys
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from benchmarks.promise_audit import checks, faults
-from benchmarks.promise_audit.cases import WORKLOADS, Case, create_case
-from benchmarks.promise_audit.clients import call_commands
-from benchmarks.promise_audit.history import check_history
-from benchmarks.promise_audit.operations import Operator
-from benchmarks.promise_audit.recording import LocalRecording
-from benchmarks.promise_audit.verdicts import (
-    audit_job,
-    compare_with_mpiexec,
-    print_result,
-    record_reference,
-)
+from benchmarks.promise_audit import checks, history
+from benchmarks.promise_audit.falsifications import check_falsifications
+from benchmarks.promise_audit.recording import RecordedJob
+from benchmarks.promise_audit.scenarios import AgentScenario, LauncherScenario
+from tests.harness.driver import JOB_NAME
 
-STEP_SECONDS = 0.07
-JOB_OPTIONS = [
-    *("--notice", "20s"),
-    *("--checkpoint-interval", "700ms", "--store-interval", "4s"),
-    *("--max-loss", f"{checks.MAX_LOSS_SECONDS}s"),
-]
+MODES = ("halo", "collective", "steps", "halo")
+SCENARIOS = {"run": LauncherScenario, "agents": AgentScenario}
+MAX_PRINTED_COUNT = 10
 
 
-def get_fault_rounds(case: Case) -> list[list[str]]:
-    return [faults.OPERATOR_FAULTS] if case.has_operator else [faults.SIGNAL_FAULTS] * 2
+def audit_job(arguments):
+    """Run one job and print its result. Return whether it has kept the promises."""
+    root = Path(tempfile.mkdtemp(prefix=f"tideover-audit-{arguments.seed}-"))
+    job = RecordedJob(root, arguments.nodes * arguments.ranks_per_node)
+    record, job_directory, notes = job.record, job.store_path / JOB_NAME, []
+    with contextlib.closing(job):
+        try:
+            SCENARIOS[arguments.scenario](job, arguments, arguments.seed).run()
+            record.logged_lines = re.findall(r"rank \d+ step \d+", job.run_command("logs"))
+            job.check_history()
+        except AssertionError as error:
+            record.errors.append(f"job: {error}; status: {job.query_status()}")
+    record.files = job.read_output()
+    record.log, record.events = history.read_log(job_directory), history.read_events(job_directory)
+    violations = [*checks.check_record(record), *history.check_history(job_directory, notes)]
+    violations = violations or list(check_falsifications(record))
+    with contextlib.suppress(KeyError):  # The job has not finished.
+        notes.append(json.dumps(checks.count_coverage(record)))
+    print(f"{vars(arguments)}: {len(violations)} violations; {'; '.join(notes)}")
+    if violations:
+        (root / "record.json").write_text(json.dumps(dataclasses.asdict(record) | {"files": None}))
+        print(*violations[:MAX_PRINTED_COUNT], f"the job is kept in {root}", sep="\n")
+    else:
+        shutil.rmtree(root)
+    return not violations
 
 
-def record_signals(directory: Path, case: Case, options: list[str]) -> LocalRecording:
-    """Run the case with isolated faults."""
-    recording = LocalRecording(directory, [*options, *case.get_arguments()], STEP_SECONDS)
-    try:
-        faults.inject_signals(recording, case.seed, get_fault_rounds(case))
-    except BaseException:
-        recording.launcher.kill()
-        raise
-    finally:
-        recording.finish()
-    return recording
-
-
-def record_trace(directory: Path, case: Case, options: list[str]) -> LocalRecording:
-    """Run the case with overlapping faults and operating commands."""
-    create_trace = faults.create_chain_trace if case.has_operator else faults.create_trace
-    trace_path = directory.with_suffix(".json")
-    trace_path.write_text(json.dumps(create_trace(case.seed)))
-    options = ["--pack-delay=3s", f"--faults={trace_path}", *options]
-    options += ["--store-bandwidth=200MB/s"] if case.has_operator else []
-    recording = LocalRecording(directory, [*options, *case.get_arguments()], STEP_SECONDS)
-    with ThreadPoolExecutor() as executor:
-        if case.has_operator:
-            future = executor.submit(Operator(recording, case).run)
-        else:
-            future = executor.submit(call_commands, recording)
-        recording.finish()
-    future.result()
-    return recording
-
-
-def main() -> bool:
-    """Run the audit, and return whether it passed."""
-    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--steps", type=int, default=1200)
-    parser.add_argument("--nodes", type=int, default=4)
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, required=True)
+    parser.add_argument("--mode", choices=sorted(set(MODES)), help="the program's kind of loop")
+    parser.add_argument("--scenario", choices=SCENARIOS)
+    parser.add_argument(
+        "--tight",
+        action=argparse.BooleanOptionalAction,
+        help="give the piece cache no memory, and some separate agents a small disk",
+    )
+    parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--ranks-per-node", type=int, default=2)
-    parser.add_argument("--workload", choices=WORKLOADS, default="workload")
-    parser.add_argument("--history", type=Path, help="only check the logs in this job directory")
-    arguments, run_options = parser.parse_known_args()
-    if arguments.history:
-        notes: list[str] = []
-        return print_result("history", list(check_history(arguments.history, notes)), notes)
-    directory = Path(tempfile.mkdtemp(prefix=f"promise-audit-{arguments.seed}-"))
-    print(f"The records are in {directory}", flush=True)
-    case = create_case(arguments.workload, arguments.seed, arguments.steps, directory / "case")
-    rank_count = arguments.nodes * arguments.ranks_per_node
-    options = [*JOB_OPTIONS, *run_options, f"--nodes={arguments.nodes}"]
-    options.append(f"--ranks-per-node={arguments.ranks_per_node}")
-    with ThreadPoolExecutor() as executor:
-        futures = {
-            "signals": executor.submit(record_signals, directory / "signals", case, options),
-            "trace": executor.submit(record_trace, directory / "trace", case, options),
-        }
-        reference = record_reference(directory / "reference", case, rank_count)
-    if reference.exit_code != 0:
-        return print_result("reference", ["the uninterrupted run failed"], [])
-    violations = list(checks.check_communication(reference, rank_count))
-    violations += compare_with_mpiexec(reference, case, rank_count) if case.has_operator else []
-    results = [print_result("reference", violations, [])]
-    for name, future in futures.items():
-        recording = future.result()
-        violations, notes = audit_job(recording, reference, case, rank_count)
-        fault_count = sum(fault["end"] < float("inf") for fault in recording.faults)
-        if name == "signals" and fault_count < sum(map(len, get_fault_rounds(case))):
-            violations.append(f"incomplete: the job ended after {fault_count} faults")
-        if (result := recording.run_command("check")).returncode != 0:
-            violations.append(f"tideover check: {result.stdout}{result.stderr}")
-        results.append(print_result(name, violations, notes))
-    return all(results)
+    parser.add_argument("--seconds", type=float, default=60, help="the duration of the faults")
+    seed = parser.parse_args().seed
+    scenario = "agents" if seed % 3 == 2 else "run"
+    parser.set_defaults(mode=MODES[seed % 4], scenario=scenario, tight=seed % 5 == 4)
+    return parser.parse_args()
 
 
 if __name__ == "__main__":
-    sys.exit(0 if main() else 1)
+    sys.exit(0 if audit_job(parse_arguments()) else 1)

@@ -1,192 +1,190 @@
-"""Holds what the ranks reported, printed and wrote against the promises."""
+"""Checks a `Record` against the promises.
 
+A rank's output file `head-RANK` names its last report. That report's ancestors are the rank's
+*surviving* work, and all other reports are *undone*. The surviving work must be one run of the
+program without faults.
+"""
+
+import zlib
 from collections import Counter, defaultdict
-from collections.abc import Iterator
-from itertools import pairwise
-from pathlib import Path
 
-from benchmarks.promise_audit.history import get_subject, read_log
-from benchmarks.promise_audit.recording import Item, Recording
+from benchmarks.promise_audit.history import get_subject
+from benchmarks.promise_audit.tokens import expand_token
 
-MAX_LOSS_SECONDS = 30
-_ORIGIN_FIELDS = ("host", "pid", "node_pid", "time")
-# Faults after which no step may be repeated.
-LOSSLESS_FAULTS = ("notice", "drain", "stop", "interrupt")
-# Faults that take every copy of a piece, or every rank process.
-WIDE_FAULTS = ("kill_pair", "kill_all", "corrupt_store")
+# A `captured` event is recorded a little after the pause that it describes.
+CAPTURE_MARGIN_SECONDS = 0.3
 
 
-def get_values(record: Item) -> Item:
-    """Return the fields of a report that must not depend on faults."""
-    return {name: value for name, value in record.items() if name not in _ORIGIN_FIELDS}
+def list_surviving_reports(record):
+    """Return the surviving reports, by rank and then in program order."""
+    reports = []
+    for rank in reversed(range(record.rank_count)):
+        report_id = record.files[f"head-{rank}"].decode()
+        while report_id:
+            reports.append(record.reports[report_id])
+            report_id = reports[-1]["parent"]
+    return reports[::-1]
 
 
-def index_records(recording: Recording) -> dict[tuple[str, int, int], Item]:
-    """Return the reports by (kind, rank, step)."""
-    return {(item["kind"], item["rank"], item["step"]): item for item in recording.records}
+def group_operations(reports):
+    """Return the values of the operations in `reports`, by kind and key."""
+    groups = defaultdict(lambda: defaultdict(list))
+    for report in reports:
+        for kind, key, value in report["operations"]:
+            groups[kind][key].append(value)
+    return groups
 
 
-def check_communication(reference: Recording, rank_count: int) -> Iterator[str]:
-    """Each rank received what its neighbour sent, and the documented pairwise sum."""
-    records = index_records(reference)
-    for step in {step for _, _, step in records}:
-        reports = [records["end", rank, step] for rank in range(rank_count)]
-        sums = [report["operand"] for report in reports]
-        while len(sums) > 1:
-            sums = [sum(sums[index : index + 2]) for index in range(0, len(sums), 2)]
-        for rank, report in enumerate(reports):
-            if (report["received"], report["total"]) != (reports[rank - 1]["sent"], sums[0]):
-                yield f"P3: rank {rank} received wrong values in step {step}"
+def check_messages(operations):
+    for stream in {*operations["send"], *operations["receive"]}:
+        sent, received = operations["send"][stream], operations["receive"][stream]
+        if sent != received:
+            pairs = enumerate(zip(sent, received, strict=False))
+            difference = next((item for item in pairs if item[1][0] != item[1][1]), None)
+            yield f"messages: {stream}: {len(sent)} sent, {len(received)} received; {difference}"
 
 
-def check_results(recording: Recording, reference: Recording) -> Iterator[str]:
-    """Every execution of every step, every file and every line equals the reference's."""
-    expected = index_records(reference)
-    for record in recording.records:
-        if get_values(record) != get_values(
-            expected[record["kind"], record["rank"], record["step"]]
-        ):
-            yield f"P3: a report differs from the uninterrupted run's: {record}"
-    if recording.exit_code != 0:
-        yield f"P6: the job ended with code {recording.exit_code}"
-        return
-    if missing_keys := expected.keys() - index_records(recording).keys():
-        yield f"P3: steps were never executed: {sorted(missing_keys)[:3]}"
-    yield from compare_output(recording.job_directory / "output", reference)
-    lines: set[str] = set()
-    for stream in recording.read_streams():
-        counts = Counter(stream)
-        lines |= counts.keys()
-        yield from (f"lines: {line!r} is repeated" for line, count in counts.items() if count > 1)
-    expected_lines = set(reference.read_streams()[0])
-    yield from (f"lines: {line!r} is missing" for line in sorted(expected_lines - lines))
-    yield from (f"lines: {line!r} is unexpected" for line in sorted(lines - expected_lines))
+def check_swaps(operations):
+    """The swaps of each register form one sequence from 0, in which each reads its predecessor."""
+    for name, swaps in operations["swap"].items():
+        successors, value, count = dict(swaps), 0, 0
+        while value in successors:
+            value, count = successors.pop(value), count + 1
+        if count != len(swaps):
+            yield f"atomicity: {name}: the sequence has {count} of {len(swaps)} swaps"
 
 
-def compare_output(root: Path, reference: Recording) -> Iterator[str]:
-    """The files below `root` equal those that the reference published."""
-    files, expected_files = read_output(root), read_output(reference.job_directory / "output")
-    for path in sorted(files.keys() | expected_files.keys()):
-        if files.get(path) != expected_files.get(path):
-            yield f"P3: output file {path} differs"
+def check_reads(operations):
+    for key, (value,) in operations["read"].items():
+        ((_, _, token, length),) = operations["write"][key]
+        if value != [token, length, zlib.crc32(expand_token(token, length))]:
+            yield f"reads: {key} is {value}, but the write had {token} and {length} bytes"
 
 
-def read_output(root: Path) -> dict[str, bytes]:
-    """Return the files below `root` by relative path."""
-    paths = [path for path in root.rglob("*") if path.is_file()]
-    return {str(path.relative_to(root)): path.read_bytes() for path in paths}
+def check_files(record, operations):
+    expected = defaultdict(bytearray)
+    for ((path, offset, token, length),) in operations["write"].values():
+        expected[path] += bytes(max(0, offset - len(expected[path])))
+        expected[path][offset : offset + length] = expand_token(token, length)
+    for path in operations["remove"]:
+        del expected[path]
+    old_values, new_values = zip(*operations["swap"]["register.bin"], strict=True)
+    expected["register.bin"] = "".join(set(new_values) - set(old_values)).encode()
+    for path in {*expected, *record.files, *operations["append"]}:
+        data = record.files.get(path)
+        if path in operations["append"]:
+            lines = sorted((data or b"").decode().splitlines(), key=lambda line: line.split()[0])
+            if lines != sorted(operations["append"][path], key=lambda line: line.split()[0]):
+                yield f"P3: the lines of {path} are not those of the surviving appends"
+        elif not path.startswith("head-") and data != expected.get(path):
+            yield f"P3: {path} is not the result of the surviving writes"
 
 
-def find_restarts(recording: Recording, rank_count: int) -> list[tuple[float, int]]:
-    """Return (time, step) for each time that all ranks went on from a loaded state.
-
-    A rank that moves, or a shadow that replays steps, is no restart: the other ranks do not jump.
-    """
-    completed_steps: dict[object, int] = {}
-    jumps, restarts = defaultdict(set), []
-    for record in recording.records:
-        pid, step = record["pid"], record["step"]
-        if record["kind"] == "end":
-            completed_steps[pid] = step
-        elif completed_steps.pop(pid, None) != step - 1 and step > 0:
-            jumps[step].add(record["rank"])
-            if len(jumps[step]) == rank_count:
-                restarts.append((record["time"], step))
-                del jumps[step]
-    return restarts
+def check_published_tokens(record, operations, reports):
+    tokens = {report["id"] for report in reports}
+    tokens |= {value[2] for (value,) in operations["write"].values()}
+    tokens |= {line.split()[1] for lines in operations["append"].values() for line in lines}
+    tokens |= {new for _, new in operations["swap"]["register.bin"]}
+    for token in record.published_tokens.keys() - tokens:
+        yield f"output: {record.published_tokens[token]} has shown {token}, from undone work"
 
 
-def get_committed_steps(recording: Recording, kind: str = "commit") -> set[int]:
-    """Return the steps that the records of `kind` name, and those before the first commit."""
-    records = [record for record in read_log(recording.job_directory) if record["kind"] == kind]
-    return {0, 1} | {get_subject(record).get("step", 0) for record in records}
-
-
-def check_restarts(recording: Recording, restarts: list[tuple[float, int]]) -> Iterator[str]:
-    """The status reports only recorded commits, and no restart is below an unrevoked one."""
-    committed_steps = get_committed_steps(recording)
-    revoked_steps = get_committed_steps(recording, "revoke")
-    corrupt_steps = {fault.get("corrupt_step") for fault in recording.faults}
-    for step in {status["committed_step"] for status in recording.statuses} - committed_steps:
-        yield f"P1: the status reported step {step} as committed, which no record names"
-    for time, step in restarts:
-        if step not in committed_steps and has_repeated(recording, step, time - 60, time):
-            yield f"P2: restart at step {step}, which no record names"
-        earlier = [status for status in recording.statuses if status["time"] < time]
-        if not earlier:
-            continue
-        committed_step, store_step = earlier[-1]["committed_step"], earlier[-1]["store_step"]
-        if step < store_step and store_step not in corrupt_steps:
-            yield f"P2: restart at step {step}, below the store's step {store_step}"
-        if step < committed_step and max(revoked_steps) < committed_step:
-            yield f"P2: restart at step {step}, below the unrevoked step {committed_step}"
-
-
-def has_repeated(recording: Recording, step: int, start_time: float, restart_time: float) -> bool:
-    """Return whether a rank ended `step` or a later one between the two times."""
-    return any(
-        record["kind"] == "end" and record["step"] >= step
-        for record in recording.records
-        if start_time < record["time"] < restart_time
+def check_lines(record, reports):
+    expected = Counter(
+        f"rank {r['rank']} step {r['step']}" for r in reports if r["step"] is not None
     )
-
-
-def find_relaunches(recording: Recording, restarts: list[tuple[float, int]]) -> list[int]:
-    """Return the steps of the restarts that replaced every process, although a node survived."""
-    steps = []
-    for time, step in restarts:
-        old_records, new_records = {}, {}
-        for record in recording.records:
-            if record["time"] > time:
-                break
-            if record["kind"] == "start" and record["step"] == step:
-                new_records[record["rank"]] = record
-            elif record["kind"] == "end" and record["step"] > 0:
-                old_records[record["pid"]] = record
-        pairs = {(item["rank"], item["node_pid"]) for item in old_records.values()}
-        if not any(item["pid"] in old_records for item in new_records.values()) and any(
-            (rank, item["node_pid"]) in pairs for rank, item in new_records.items()
-        ):
-            steps.append(step)
-    return steps
-
-
-def check_signals(
-    recording: Recording,
-    restarts: list[tuple[float, int]],
-    live_ends: list[Item],
-    is_compiled: bool,
-) -> Iterator[str]:
-    """Check the cost of each isolated fault. A shadow's reports would hide a stall."""
-    for fault in recording.faults:
-        kind, start, end = fault["kind"], fault["start"], fault["end"]
-        before = [status for status in recording.statuses if status["time"] < start][-1]
-        # These faults launch all ranks again, which costs work only if they repeat a step.
-        is_relaunch = is_compiled or kind in ("stop", "interrupt", "notice_all")
-        steps = [
-            step
-            for time, step in restarts
-            if start < time < end
-            and (not is_relaunch or has_repeated(recording, step, start, time))
-        ]
-        if end == float("inf"):
+    for source, lines in (("standard output", record.lines), ("logs", record.logged_lines)):
+        if lines is None:
             continue
-        if kind not in WIDE_FAULTS and any(step < before["committed_step"] for step in steps):
-            yield f"P1: {kind} of one node lost committed step {before['committed_step']}"
-        records = [record for record in live_ends if start < record["time"] < end]
-        if kind.startswith(LOSSLESS_FAULTS):
-            stall_seconds = max(
-                second["time"] - first["time"] for first, second in pairwise(records)
-            )
-            fault["stall_seconds"] = stall_seconds
-            if steps or stall_seconds > MAX_LOSS_SECONDS:
-                yield f"P4: {kind} caused restarts at {steps} and a stall of {stall_seconds:.1f} s"
-        # With no commit left to restore, all ranks start again from set-up.
-        if is_relaunch or (kind == "kill_pair" and not before["store_step"]):
-            continue
-        old_records = {item["rank"]: item for item in live_ends if item["time"] < start}
-        for rank, record in {record["rank"]: record for record in records}.items():
-            old_record = old_records[rank]
-            is_survivor = old_record["node_pid"] not in fault["node_pids"]
-            if is_survivor and record["pid"] != old_record["pid"]:
-                yield f"P5: {kind} replaced the process of rank {rank} on a surviving node"
+        if extra := Counter(lines) - expected:
+            yield f"lines: {source} has {extra.total()} extra lines, such as {next(iter(extra))}"
+        if (missing := expected - Counter(lines)) and not record.may_lack_lines:
+            yield f"lines: {source} lacks {missing.total()} lines, such as {next(iter(missing))}"
+
+
+def list_valid_commits(log):
+    """Return the commits that no revocation has undone."""
+    commits = {}
+    for entry in log:
+        if entry["kind"] == "commit" and (commit := get_subject(entry)):
+            commits[commit["checkpoint_id"]] = commit
+        elif entry["kind"] == "revoke":
+            limit = max((item["cut_number"] for item in entry.get("commits", [])), default=-1)
+            commits = {key: item for key, item in commits.items() if item["cut_number"] <= limit}
+    return commits
+
+
+def list_capture_times(record):
+    """Return a time before the cut of each valid commit."""
+    commits, times = list_valid_commits(record.log), {}
+    for event in record.events:
+        if event["event"] == "captured" and event["checkpoint_id"] in commits:
+            start_time = event["time"] - event["pause_seconds"] - CAPTURE_MARGIN_SECONDS
+            key = event["checkpoint_id"]
+            times[key] = min(start_time, times.get(key, start_time))
+    return times
+
+
+def list_first_undone_reports(record, reports):
+    """Return the undone reports whose parent has survived."""
+    ids = {report["id"] for report in reports}
+    return [r for r in record.reports.values() if r["id"] not in ids and r["parent"] in ids]
+
+
+def check_rollbacks(record, reports):
+    """No work is undone that precedes a valid commit, or that overlaps an isolated notice."""
+    capture_times = list_capture_times(record)
+    restore_times = [
+        event["time"]
+        for event in record.events
+        if event["event"] in ("loaded", "recovery_started", "recovery_finished")
+    ]
+    for report in list_first_undone_reports(record, reports):
+        subject = f"step {report['step']} of rank {report['rank']} at {report['time']:.2f}"
+        parent_time = record.reports[report["parent"]]["time"]
+        end_time = min((time for time in restore_times if time > parent_time), default=1e99)
+        for checkpoint_id, time in capture_times.items():
+            if report["time"] < time < end_time:
+                yield f"P2: {subject} was undone, although commit {checkpoint_id} follows it"
+        if any(item["start"] < report["time"] < item["end"] for item in record.notices):
+            yield f"P4: {subject} was undone during an isolated notice"
+    for notice in record.notices:
+        if notice["ended_pids"]:
+            yield f"P5: the survivors {notice['ended_pids']} ended in a takeover"
+
+
+def check_record(record):
+    """Return the violations."""
+    try:
+        reports = list_surviving_reports(record)
+    except KeyError as error:
+        return [*record.errors, f"P3: the file or report {error} is missing"]
+    operations = group_operations(reports)
+    return [
+        *record.errors,
+        *check_messages(operations),
+        *check_swaps(operations),
+        *check_reads(operations),
+        *check_files(record, operations),
+        *check_published_tokens(record, operations, reports),
+        *check_lines(record, reports),
+        *check_rollbacks(record, reports),
+    ]
+
+
+def count_coverage(record):
+    """Return how much the record has exercised."""
+    reports = list_surviving_reports(record)
+    counts = Counter(operation[0] for report in reports for operation in report["operations"])
+    counts = Counter({kind: counts[kind] for kind in ("receive", "read", "swap")})
+    counts["undone_reports"] = len(record.reports) - len(reports)
+    counts["published_tokens"] = len(record.published_tokens)
+    counts["isolated_notices"] = len(record.notices)
+    for event in record.events:
+        if event["event"] in ("takeover_finished", "recovery_finished", "fault_injected"):
+            counts[event["event"]] += 1
+    counts["revocations"] = sum(entry["kind"] == "revoke" for entry in record.log)
+    commits = {c["checkpoint_id"]: c for entry in record.log for c in entry.get("commits", [])}
+    counts["commits"] = len(commits)
+    counts["commits_in_flight"] = sum(not commit["is_boundary"] for commit in commits.values())
+    return counts

@@ -3,12 +3,12 @@
 import json
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from itertools import pairwise
 from pathlib import Path
+from typing import Any
 
-from benchmarks.promise_audit.recording import Item
-
+Item = dict[str, Any]
 CLOCK_SKEW_SECONDS = 0.05
 
 
@@ -36,18 +36,10 @@ def get_subject(record: Item) -> Item:
     return next((item for item in commits if item["checkpoint_id"] == record["checkpoint_id"]), {})
 
 
-def check_history(
-    job_directory: Path, notes: list[str], correct_time: Callable[[str, float], float] | None = None
-) -> Iterator[str]:
-    """Yield the violations. What cannot be verified is added to `notes`.
-
-    `correct_time` converts a node id and a time on that node's clock to a common clock.
-    """
+def check_history(job_directory: Path, notes: list[str]) -> Iterator[str]:
+    """Yield the violations. What cannot be verified is added to `notes`."""
     log = read_log(job_directory)
     events = read_events(job_directory)
-    if correct_time is not None:
-        events = [item | {"time": correct_time(item["node_id"], item["time"])} for item in events]
-        events.sort(key=lambda event: event["time"])
     if not events:
         yield f"no event log below {job_directory}, so nothing can be verified"
     if [record["index"] for record in log] != list(range(1, len(log) + 1)):
