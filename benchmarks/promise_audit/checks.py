@@ -9,7 +9,7 @@ import zlib
 from collections import Counter, defaultdict
 
 from benchmarks.promise_audit.history import get_subject
-from benchmarks.promise_audit.tokens import expand_token
+from benchmarks.promise_audit.tokens import expand_token, get_token_time
 
 # A `captured` event is recorded a little after the pause that it describes.
 CAPTURE_MARGIN_SECONDS = 0.3
@@ -80,13 +80,37 @@ def check_files(record, operations):
             yield f"P3: {path} is not the result of the surviving writes"
 
 
+def list_revoked_intervals(record):
+    """Return for each revoked commit the times of the previous recovery and of its capture."""
+    valid_commits = list_valid_commits(record.log)
+    times = {
+        entry["checkpoint_id"]: entry["time"]
+        for entry in reversed(record.log)
+        if entry["kind"] == "commit" and entry["checkpoint_id"] not in valid_commits
+    }
+    recovery_times, intervals = [0], {}
+    for event in record.events:
+        if event["event"] == "loaded" and event["interrupted_step"] is not None:
+            recovery_times.append(event["time"])
+        elif event["event"] == "captured" and event["checkpoint_id"] in times:
+            intervals[event["checkpoint_id"]] = recovery_times[-1], event["time"]
+    # A killed node loses its last events.
+    return [
+        intervals.get(key) or (max(item for item in recovery_times if item < time), time)
+        for key, time in times.items()
+    ]
+
+
 def check_published_tokens(record, operations, reports):
+    """`output/` shows only surviving work, and that of a commit that is revoked later."""
+    intervals = list_revoked_intervals(record)
     tokens = {report["id"] for report in reports}
     tokens |= {value[2] for (value,) in operations["write"].values()}
     tokens |= {line.split()[1] for lines in operations["append"].values() for line in lines}
     tokens |= {new for _, new in operations["swap"]["register.bin"]}
     for token in record.published_tokens.keys() - tokens:
-        yield f"output: {record.published_tokens[token]} has shown {token}, from undone work"
+        if not any(start < get_token_time(token) < end for start, end in intervals):
+            yield f"output: {record.published_tokens[token]} has shown {token}, from no commit"
 
 
 def check_lines(record, reports):

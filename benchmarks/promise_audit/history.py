@@ -13,8 +13,9 @@ CLOCK_SKEW_SECONDS = 0.05
 
 
 def read_log(job_directory: Path) -> list[Item]:
-    """Return the records after record 0."""
-    return [json.loads(path.read_text()) for path in sorted(job_directory.glob("log/*/*.json"))]
+    """Return the records after record 0, each with its file's `time`."""
+    paths = sorted(job_directory.glob("log/*/*.json"))
+    return [json.loads(path.read_text()) | {"time": path.stat().st_mtime} for path in paths]
 
 
 def read_events(job_directory: Path) -> list[Item]:

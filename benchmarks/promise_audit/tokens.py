@@ -3,13 +3,18 @@
 import os
 import random
 import re
+import time
 
-TOKEN_LENGTH = 18
-TOKEN_PATTERN = re.compile(rb"<[0-9a-f]{16}>")
+TOKEN_LENGTH = 23
+TOKEN_PATTERN = re.compile(rb"<[0-9a-f]{21}>")
 
 
 def create_token():
-    return f"<{os.urandom(8).hex()}>"
+    return f"<{time.time_ns() // 10**6:011x}{os.urandom(5).hex()}>"
+
+
+def get_token_time(token):
+    return int(token[1:12], 16) / 1000
 
 
 def expand_token(token, length):
