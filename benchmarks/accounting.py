@@ -1,8 +1,9 @@
-"""Splits a run's lost time by cause, from the event log and the earliest end time of each step.
+"""Splits a run's lost time by cause, from the event log and the end time of each step.
 
 A window is a span in which the runtime is active. Its loss is the duration of the steps that
 overlap it, minus that many steps at the mean duration of the nearest steps outside all windows.
-A stall and the recomputation after it are one long step. Noise can make a loss negative; it is not
+A repeated step has the time of its last try, so the work that a rollback discards and the stall
+after it are one long step. Noise can make a loss negative; it is not
 clipped, so that the sum is unbiased.
 """
 
@@ -16,12 +17,11 @@ import numpy as np
 from tideover.protocol import history
 
 # A step in several windows belongs to the one whose kind is first here.
-WINDOW_KINDS = ("fault", "move", "rehearsal", "checkpoint", "flush")
+WINDOW_KINDS = ("fault", "move", "checkpoint", "flush")
 CAUSE_BY_KIND = {
     "fault": "takeovers",
     "move": "takeovers",
     "checkpoint": "checkpoints",
-    "rehearsal": "start_up",
     "flush": "flushes",
 }
 CAUSES = (
@@ -86,7 +86,7 @@ def compute_account(run, settle_seconds=0.0, quiet_seconds=2.0):
     """
     times = run.step_end_times
     if not np.all(np.diff(times) >= 0):
-        raise ValueError("step_end_times has gaps; run the module benchmarks.timed_stencil")
+        raise ValueError("step_end_times has gaps")
     durations = np.diff(times)
     windows = [*list_fault_windows(run, settle_seconds), *list_background_windows(run)]
     is_quiet = np.ones(len(durations), bool)
@@ -112,7 +112,7 @@ def compute_account(run, settle_seconds=0.0, quiet_seconds=2.0):
         causes = {CAUSE_BY_KIND[window.kind]: seconds}
         if window.kind == "fault":
             span = (times[indices[0]], times[indices[-1] + 1])
-            causes = split_fault_loss(run, span, seconds, step_seconds)
+            causes = split_fault_loss(run, span, seconds)
         losses.append(WindowLoss(window, causes))
     return Account(sorted(losses, key=lambda loss: loss.window.start_time), quiet_durations)
 
@@ -141,7 +141,7 @@ def list_fault_windows(run, settle_seconds):
 
 
 def list_background_windows(run):
-    """Checkpoints until their commit, uploads, moves of groups and the rehearsal."""
+    """Checkpoints until their commit, uploads and moves of groups."""
     phases = run.select(history.PhaseStarted)
     cut_times = [entry.time for entry in phases if entry.phase == "snapshot"]
     times_by_subject = defaultdict(list)
@@ -173,13 +173,7 @@ def list_background_windows(run):
             and (entry.source_ids, entry.target_ids)
             == ((takeover.source_id,), (takeover.target_id,))
         ]
-    start_times = {entry.instance_id: entry.time for entry in run.select(history.InstanceStarted)}
-    resumed_ids = {entry.instance_id for entry in run.select(history.Resumed)}
-    return windows + [
-        Window("rehearsal", start_times[entry.instance_id], entry.time)
-        for entry in run.select(history.Synchronized)
-        if entry.instance_id not in resumed_ids
-    ]
+    return windows
 
 
 def find_step_range(window, times):
@@ -204,7 +198,7 @@ def merge_windows(windows, times):
     return merged
 
 
-def split_fault_loss(run, span, seconds, step_seconds):
+def split_fault_loss(run, span, seconds):
     """Split the `seconds` lost in `span` into capacity, recomputation and the stall itself."""
     times = run.step_end_times
     recoveries = run.select(history.RecoveryFinished)
@@ -216,15 +210,13 @@ def split_fault_loss(run, span, seconds, step_seconds):
         for entry in changes
         if entry.is_waiting
     )
-    stall_times = [entry.time for entry in run.select(history.RecoveryStarted)]
+    loss_times = [entry.time for entry in run.select((history.NodeKilled, history.RecoveryStarted))]
     restarts = [e for e in recoveries if e.kind != "pause" and span[0] <= e.time <= span[1]]
-    recomputation_seconds = 0.0
-    for entry in restarts:
-        if entry.step < np.searchsorted(times, entry.time):
-            # Recomputation ends when the first new step starts, or with the next recovery.
-            end_time = find_next(times, entry.time) - step_seconds
-            end_time = min(end_time, find_next(stall_times, entry.time))
-            recomputation_seconds += get_overlap(span, entry.time, end_time)
+    # The work between the last step that was kept and the loss of the node was discarded.
+    kept_times = {times[np.searchsorted(times, entry.time) - 1] for entry in restarts}
+    recomputation_seconds = sum(
+        get_overlap(span, kept_time, find_next(loss_times, kept_time)) for kept_time in kept_times
+    )
     return {
         "recovery" if restarts else "takeovers": seconds - capacity_seconds - recomputation_seconds,
         "recomputation": recomputation_seconds,

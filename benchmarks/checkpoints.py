@@ -1,10 +1,9 @@
 """The cost of a checkpoint, in units of one copy of the state, with all cores busy.
 
-    python -m benchmarks.checkpoints [--rows time memory link store] [--captures copy zero-copy]
+    python -m benchmarks.checkpoints [--rows time memory link store]
 
 The unit is the time that all ranks need to copy their state at once into pre-faulted memory. Each
-figure is a median with its range. Every run's digest is compared with that of the other capture.
-`--rows time --captures compiled` measures a C model under `--exec`.
+figure is a median with its range. Every run's digest is compared with that under `mpiexec`.
 """
 
 import argparse
@@ -21,20 +20,17 @@ import psutil
 
 from benchmarks.copy_time import measure_copy_seconds
 from benchmarks.runs import (
-    COMPILED_STENCIL,
-    STENCIL,
     check_digest,
     compute_block_size,
     compute_piece_bytes,
+    run_under_mpiexec,
     run_under_tideover,
 )
 from tideover.protocol import history
 from tideover.support.units import parse_size
 
-# Ranks rehearse restores before this step. The checkpoints until then are reported separately.
-WARM_UP_STEPS = 140
-UNEVEN_STENCIL = COMPILED_STENCIL.with_name("uneven_stencil.py")
-CAPTURE_ARGUMENTS = {"copy": ["--copy-capture"], "zero-copy": [], "compiled": []}
+# The first checkpoints also allocate the buffers of the cache.
+WARM_UP_CHECKPOINT_COUNT = 3
 
 
 def print_row(name, values, unit=""):
@@ -87,25 +83,26 @@ class Benchmark:
         self.block_size = compute_block_size(options.piece_size)
         self.piece_bytes = compute_piece_bytes(self.block_size)
         self.node_bytes = self.piece_bytes * options.ranks_per_node
-        self.references = {}
+        self.layout = (options.nodes, options.ranks_per_node)
+        calibration = run_under_mpiexec(*self.layout, self.list_arguments(50, self.block_size))
+        self.step_seconds = calibration.step_seconds
 
-    def run(self, capture, step_count, *run_options, block_size=None, trace=None):
-        options, block_size = self.options, block_size or self.block_size
-        arguments = ["--block-size", block_size, "--output-interval", 0, "--steps", step_count]
-        program = UNEVEN_STENCIL if options.extra_seconds else STENCIL
-        program = COMPILED_STENCIL if capture == "compiled" else program
-        run = run_under_tideover(
-            options.nodes,
-            options.ranks_per_node,
-            ["--spares", 0, "--store-interval", "1h", *run_options],
-            [*arguments, *CAPTURE_ARGUMENTS[capture]],
-            trace,
-            program,
-        )
-        check_digest(run, self.references.setdefault((program, block_size, step_count), run))
+    def list_arguments(self, step_count, block_size):
+        return [
+            *("--block-size", block_size, "--steps", step_count),
+            *("--changed-share", self.options.changed_share),
+            *("--large-factor", self.options.large_factor),
+        ]
+
+    def run(self, seconds, *run_options, trace=None):
+        """Run as many steps as take `seconds` under `mpiexec`."""
+        arguments = self.list_arguments(round(seconds / self.step_seconds), self.block_size)
+        run_options = ["--spares", 0, "--store-interval", "1h", *run_options]
+        run = run_under_tideover(*self.layout, run_options, arguments, trace)
+        check_digest(run, run_under_mpiexec(*self.layout, arguments))
         return run
 
-    def measure_time(self, capture):
+    def measure_time(self):
         options = self.options
         rank_count = options.nodes * options.ranks_per_node
         copy_seconds = measure_copy_seconds(rank_count, self.piece_bytes, is_target_shared=True)
@@ -115,12 +112,13 @@ class Benchmark:
             f"{options.interval}s",
             *options.run_options.split(),
         ]
-        run = self.run(capture, options.steps, *run_options)
+        run = self.run(options.seconds, *run_options)
         starts = [item.time for item in run.select(history.PhaseStarted)]
         blocked, added, latencies, capture_times = [], [], [], []
-        for record in run.select(history.RecordAppended):
+        records = [item for item in run.select(history.RecordAppended) if item.level == "memory"]
+        for record in records[WARM_UP_CHECKPOINT_COUNT:]:
             captures = list_captures(run, record.checkpoint_id)
-            if record.level != "memory" or not WARM_UP_STEPS < record.step < options.steps - 20:
+            if record.time > run.step_end_times[-1] - options.interval / 3:
                 continue
             capture_time = min(item.time - item.pause_seconds for item in captures)
             start_time = max(item for item in starts if item < capture_time)
@@ -130,19 +128,14 @@ class Benchmark:
             latencies.append(record.time - capture_time)
             capture_times.append(captures[0].time)
         if not blocked:
-            raise SystemExit(
-                f"--steps {options.steps} gave no checkpoint after step {WARM_UP_STEPS}; "
-                "raise --steps or lower --interval"
-            )
-        print(f"{capture}: step {1000 * run.step_seconds:.1f} ms, digest {run.digest}")
+            raise SystemExit("no checkpoint follows the warm-up; raise --seconds")
+        print(f"step {1000 * run.step_seconds:.1f} ms, digest {run.digest}")
         print_row("  unit", 1000 * copy_seconds, " ms")
         print_row("  ranks blocked", 1000 * np.array(blocked), " ms")
         rows = {"ranks blocked": blocked, "wall time added": added, "capture to commit": latencies}
         for name, values in rows.items():
             print_row(f"  {name} / unit", np.array(values) / unit)
         print_row("  wall time added", 1000 * np.array(added), " ms")
-        times = run.step_end_times[: WARM_UP_STEPS + 1]
-        print(f"  warm-up: {times[-1] - times[0] - WARM_UP_STEPS * run.step_seconds:.2f} s added")
         reported = [
             item
             for item in run.select(history.StepsSlowed)
@@ -153,43 +146,40 @@ class Benchmark:
         text = f"{seconds:.2f} s" if history.is_accurate(seconds, error_seconds) else "unknown"
         print(f"  these checkpoints: {sum(added):.2f} s added, {text} reported")
 
-    def measure_memory(self, capture):
-        def measure_peak(*run_options, block_size=None):
-            with sample_peak_memory() as peaks:
-                interval = ["--checkpoint-interval", "0.5s"]
-                self.run(capture, 150, *interval, *run_options, block_size=block_size)
-            return np.array(sorted(peaks.values())[-self.options.nodes :]) / self.node_bytes
+    def measure_memory(self):
+        with sample_peak_memory() as peaks:
+            self.run(8, "--checkpoint-interval", "1s")
+        shares = np.array(sorted(peaks.values())[-self.options.nodes :]) / self.node_bytes
+        print_row("a node's peak memory / its ranks' state", shares)
 
-        # What the program needs besides its state: the interpreters, and one scratch level.
-        program_share = np.median(measure_peak(block_size=24)) + 1
-        print(f"{capture}: the program's own memory besides its state / state: {program_share:.2f}")
-        print_row("  peak PSS without that / state", measure_peak() - program_share)
-        budget = f"{int(2.1 * self.node_bytes)}B"
-        capped = measure_peak("--cache-memory", budget) - program_share
-        print_row("  the same with --cache-memory of 2.1 states", capped)
-
-    def measure_link(self, capture):
+    def measure_link(self):
         rate = self.node_bytes / self.options.transfer_seconds
         interval = f"{1.5 * self.options.transfer_seconds}s"
         run = self.run(
-            capture, 250, "--checkpoint-interval", interval, "--link-bandwidth", f"{rate:.0f}B/s"
+            6 * self.options.transfer_seconds,
+            "--checkpoint-interval",
+            interval,
+            "--link-bandwidth",
+            f"{rate:.0f}B/s",
         )
         shares = [
             self.options.transfer_seconds / (held.time - capture.time)
             for held in run.select(history.BundleHeld)
             for capture in list_captures(run, held.checkpoint_id)
-            if held.source != "capture" and capture.group == held.group and capture.step < 250
+            if held.source != "capture"
+            and capture.group == held.group
+            and capture.time < run.step_end_times[-1]
         ]
-        print_row(f"{capture}: share of a capped link", 100 * np.array(shares), "%")
+        print_row("share of a capped link", 100 * np.array(shares), "%")
 
-    def measure_store(self, capture):
+    def measure_store(self):
         """Flush, then lose all nodes, so that the job restores from the store."""
         seconds = self.options.snapshot_seconds
         rate = self.options.nodes * self.node_bytes / seconds
         options = ["--store-bandwidth", f"{rate:.0f}B/s", "--checkpoint-interval", "1s"]
         options += ["--store-interval", "1s", "--failure-timeout", "2s"]
         kill = {"time_s": 2 + 2.4 * seconds, "kind": "kill", "selector": "all"}
-        run = self.run(capture, round(100 * seconds), *options, trace={"events": [kill]})
+        run = self.run(3 + 4 * seconds, *options, trace={"events": [kill]})
         starts, ends = defaultdict(list), defaultdict(list)
         for entry in run.select(history.UploadStarted):
             starts[entry.checkpoint_id].append(entry.time)
@@ -198,17 +188,16 @@ class Benchmark:
         flushes = [
             seconds / 0.9 / (max(times) - min(starts[key]))
             for key, times in ends.items()
-            if len(times) == self.options.nodes and any(c.step > 1 for c in list_captures(run, key))
+            if len(times) == self.options.nodes
+            and any(item.time < run.step_end_times[-1] for item in list_captures(run, key))
         ]
-        print_row(
-            f"{capture}: flush, share of its 90% of the store", 100 * np.array(flushes[:-1]), "%"
-        )
+        print_row("flush, share of its 90% of the store", 100 * np.array(flushes), "%")
         loaded_id = run.select(history.Loaded)[-1].checkpoint_id
         restored = [item for item in run.select(history.BundleHeld) if item.source == "store"]
         end_time = max(item.time for item in restored if item.checkpoint_id == loaded_id)
         phases = [item for item in run.select(history.PhaseStarted) if item.phase == "restore"]
         start_time = max(item.time for item in phases if item.time < end_time)
-        print_row("  restore, share of the store", [100 * seconds / (end_time - start_time)], "%")
+        print_row("restore, share of the store", [100 * seconds / (end_time - start_time)], "%")
 
 
 def list_captures(run, checkpoint_id):
@@ -216,27 +205,25 @@ def list_captures(run, checkpoint_id):
 
 
 def main():
-    rows, captures = ["time", "memory", "link", "store"], list(CAPTURE_ARGUMENTS)
+    rows = ["time", "memory", "link", "store"]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rows", nargs="+", choices=rows, default=rows)
-    parser.add_argument("--captures", nargs="+", choices=captures, default=captures[:2])
+    parser.add_argument("--changed-share", default="0.5", help="of the state, in each step")
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--ranks-per-node", type=int, default=2)
     parser.add_argument("--piece-size", type=parse_size, default="128MiB")
-    parser.add_argument("--steps", type=int, default=400, help="of the time row")
+    parser.add_argument("--seconds", type=float, default=25.0, help="of the time row")
     parser.add_argument("--run-options", default="", help="of `tideover run`, in the time row")
-    parser.add_argument("--interval", type=float, default=1.2, help="seconds, of the time row")
+    parser.add_argument("--interval", type=float, default=3.0, help="seconds, of the time row")
     parser.add_argument("--transfer-seconds", type=float, default=1.5, help="sets the link's cap")
     parser.add_argument("--snapshot-seconds", type=float, default=4.3, help="sets the store's cap")
-    parser.add_argument("--extra-seconds", help="CPU time per step: 'ALL_RANKS ONE_RANK'")
+    parser.add_argument("--large-factor", type=int, default=1, help="of every eighth rank")
     options = parser.parse_args()
-    os.environ["EXTRA_SECONDS"] = options.extra_seconds or ""
     cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[-options.nodes * options.ranks_per_node :])
     benchmark = Benchmark(options)
     for row in options.rows:
-        for capture in options.captures:
-            getattr(benchmark, f"measure_{row}")(capture)
+        getattr(benchmark, f"measure_{row}")()
 
 
 if __name__ == "__main__":

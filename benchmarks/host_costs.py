@@ -2,7 +2,7 @@
 
     python -m benchmarks.host_costs --store URL --job NAME --timing-file FILE
 
-FILE is the stencil's `--timing-file`, on the machine that ran rank 0 last. The machines' clocks
+FILE is the stencil's `--timing-file`, in the job's output. The machines' clocks
 must agree to well within a step.
 """
 
@@ -58,15 +58,10 @@ def print_costs(run, settle_seconds=0.0):
     )
     for loss in account.losses:
         window = loss.window
-        methods = [
-            entry.method
-            for entry in run.select(history.TakeoverFinished)
-            if window.kind == "fault" and window.start_time <= entry.time <= window.end_time
-        ]
         causes = [f"{key} {value:.2f} s" for key, value in loss.seconds_by_cause.items() if value]
         print(
             f"{window.start_time - start_time:5.0f} to {window.end_time - start_time:4.0f} s: "
-            f"{' '.join([window.kind, *window.fault_kinds, *methods])}: {', '.join(causes)}"
+            f"{' '.join([window.kind, *window.fault_kinds])}: {', '.join(causes)}"
         )
     print("capture to commit:", *(f"{value:.1f}" for value in list_commit_latencies(run)), "s")
 

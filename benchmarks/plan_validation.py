@@ -1,6 +1,6 @@
 """Compares `tideover plan` with runs that it was not fitted to.
 
-    python -m benchmarks.plan_validation DIRECTORY [--cases live copy ...] [--seed 1]
+    python -m benchmarks.plan_validation DIRECTORY [--cases warned sudden ...] [--seed 1]
 
 One calibration run, which is kept in DIRECTORY, gives the costs. For each case the planner gets
 that job, the case's description and its fault trace, and the prediction is written to DIRECTORY
@@ -10,7 +10,6 @@ first step to the job's last record. It excludes communication overhead and the 
 
 import argparse
 import json
-import os
 import random
 import subprocess
 import sys
@@ -20,15 +19,12 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.accounting import compute_account
-from benchmarks.designs import create_design_environment
 from benchmarks.runs import (
     check_digest,
     compute_block_size,
     compute_piece_bytes,
-    run_command,
     run_under_tideover,
 )
-from benchmarks.time_lost import TIMED_STENCIL
 from tideover.protocol import history
 
 TOLERANCE = 0.25
@@ -71,7 +67,7 @@ class Case:
 
     def list_arguments(self, step_count, *, has_sleeps=True):
         sleeps = ["--step-seconds", self.sleep_seconds, "--setup-seconds", self.setup_seconds]
-        arguments = ["--block-size", self.block_size, "--steps", step_count, "--output-interval", 0]
+        arguments = ["--block-size", self.block_size, "--steps", step_count]
         return arguments + sleeps * has_sleeps
 
     def create_trace(self, seed):
@@ -102,8 +98,8 @@ CALIBRATION_TRACE = {
     ],
 }
 CASES = {
-    "live": Case(4, 4, 6, 3.0, 2.0, warned_count=8, notice_seconds=35, sleep_seconds=0.3),
-    "copy": Case(2, 4, 12, 4.0, 3.0, "--takeover copy", warned_count=6, notice_seconds=35),
+    "warned": Case(4, 4, 6, 3.0, 2.0, warned_count=8, notice_seconds=35, sleep_seconds=0.3),
+    "large": Case(2, 4, 12, 4.0, 3.0, warned_count=6, notice_seconds=35),
     "sudden": Case(6, 2, 2, 1.0, 3.0, "--checkpoint-interval 8s", sudden_count=5),
     "long-interval": Case(
         2,
@@ -131,21 +127,16 @@ CASES = {
 
 def run_calibration(directory):
     case = CALIBRATION
-    (directory / "trace.json").write_text(json.dumps(CALIBRATION_TRACE))
-    command = [*TIDEOVER, "run", "--nodes", case.nodes, "--ranks-per-node", case.ranks_per_node]
-    command += ["--store", "store", "--fresh", "--faults", "trace.json", *case.list_options()]
-    run_command([*command, "-m", TIMED_STENCIL, *case.list_arguments(1000)], directory)
+    layout, options = (case.nodes, case.ranks_per_node), [*case.list_options(), "--fresh"]
+    run_under_tideover(*layout, options, case.list_arguments(1000), CALIBRATION_TRACE, directory)
 
 
 def predict_loss(directory, case, trace_path, step_seconds, step_count):
-    """Return the planner's prediction. The set-up's time beyond its sleep is the calibration's."""
-
     def run_planner(*options):
         command = [*TIDEOVER, "plan", "--json", "--store", directory / "store", *options]
         return json.loads(subprocess.check_output(list(map(str, command))))
 
-    setup_seconds = run_planner()["inputs"]["setup_seconds"] + case.setup_seconds + step_seconds
-    setup_seconds -= CALIBRATION.setup_seconds + CALIBRATION.sleep_seconds
+    setup_seconds = case.setup_seconds + step_seconds
     plan = run_planner(
         *("--nodes", case.nodes, "--ranks-per-node", case.ranks_per_node, "--faults", trace_path),
         *("--state-size", f"{case.node_bytes}B", "--setup-time", f"{setup_seconds:f}s"),
@@ -173,7 +164,7 @@ def measure_loss(case, run):
         "lost_percent": 100 * lost_share,
         "wall_seconds": wall_seconds,
         "node_hours": run.summary["node_seconds"] / 3600,
-        "takeover_methods": [entry.method for entry in run.select(history.TakeoverFinished)],
+        "takeover_count": run.summary["takeover_count"],
         "rollback_count": run.summary["rollback_count"],
     }
 
@@ -197,7 +188,7 @@ def validate_case(directory, name, seed):
         [*case.list_options(), "--pack-delay", "never"],
         case.list_arguments(step_count),
     )
-    run = run_under_tideover(*layout, options, arguments, trace, TIMED_STENCIL)
+    run = run_under_tideover(*layout, options, arguments, trace)
     path.with_suffix(".events").write_bytes(msgspec.json.Encoder().encode_lines(run.events))
     check_digest(run, run_reference(step_count))
     result["measured"] = measure_loss(case, run)
@@ -224,10 +215,9 @@ def main():
     parser.add_argument("--cases", nargs="*", choices=CASES, default=list(CASES))
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
-    os.environ.update(create_design_environment("default"))
     directory = options.directory.resolve()
     directory.mkdir(exist_ok=True)
-    if not (directory / "timing.json").exists():
+    if not (directory / "summary.json").exists():
         run_calibration(directory)
     results = [validate_case(directory, name, options.seed) for name in options.cases]
     print(f"{sum(results)} of {len(results)} predictions are within {TOLERANCE:.0%}")

@@ -10,27 +10,21 @@ import argparse
 import math
 import os
 import statistics
-import tempfile
 from collections import defaultdict
-from pathlib import Path
 
-import numpy as np
-
+from benchmarks.accounting import find_next
 from benchmarks.copy_time import measure_copy_seconds
 from benchmarks.runs import (
-    COMPILED_STENCIL,
-    STENCIL,
     check_digest,
     compute_block_size,
+    run_under_mpiexec,
     run_under_tideover,
 )
 from tideover.protocol import history
 from tideover.support.units import parse_size
 
-PROGRAM_DIRECTORY = Path(__file__).with_name("programs")
 
-
-def describe_recovery(run, kill, process_times, rank_count):
+def describe_recovery(run, kill):
     """Return the kind of the killed node, and the seconds from the kill to each milestone."""
     finished = next(item for item in run.select(history.RecoveryFinished) if item.time > kill.time)
     entries = [item for item in run.events if kill.time <= item.time <= finished.time]
@@ -45,17 +39,13 @@ def describe_recovery(run, kill, process_times, rank_count):
         if isinstance(item, history.BundleHeld)
         and (item.node_id, item.group) == (started.node_id, started.group)
     ]
-    later_times = [times[times > finished.time] for times in process_times]
-    # Any further process took part only in a later recovery.
-    next_step_times = sorted(times[0] for times in later_times if len(times))[:rank_count]
     milestones = {
         "detected": min(list_times(history.RecoveryStarted)),
-        "ranks forked": started.time,
+        "instance started": started.time,
         "pieces fetched": max(fetch_times, default=started.time),
-        "set-up replayed": max(list_times(history.SetupFinished)),
         "all loaded": max(list_times(history.Loaded)),
         "resumed": finished.time,
-        "next step": next_step_times[-1],
+        "next step": find_next(run.step_end_times, finished.time),
     }
     leaders = [item for item in run.select(history.CoordinatorStarted) if item.time < kill.time]
     kind = "coordinator" if leaders[-1].node_id == kill.member_id else "plain node"
@@ -69,11 +59,10 @@ def parse_options():
     parser.add_argument("--piece-size", type=parse_size, default="128MiB")
     parser.add_argument("--cores", type=int, default=8)
     parser.add_argument("--kills", type=int, default=6)
-    parser.add_argument("--period", type=float, default=3.0, help="seconds between two kills")
+    parser.add_argument("--period", type=float, default=6.0, help="seconds between two kills")
     parser.add_argument("--silent", action="store_true", help="connections time out, not reset")
-    parser.add_argument("--compiled", action="store_true", help="a C model under --exec")
+    parser.add_argument("--changed-share", default="0.5", help="of the state, in each step")
     parser.add_argument("--failure-timeout", type=float, default=5.0)
-    parser.add_argument("--no-check", dest="check", action="store_false", help="of the digest")
     parser.add_argument("--events", action="store_true", help="print each recovery's event log")
     return parser.parse_args()
 
@@ -81,16 +70,10 @@ def parse_options():
 def main():
     options = parse_options()
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-options.cores :])
-    os.environ["PYTHONPATH"] = f"{PROGRAM_DIRECTORY}:{os.environ.get('PYTHONPATH', '')}".rstrip(":")
     layout = (options.nodes, options.ranks_per_node)
     rank_count, block_size = math.prod(layout), compute_block_size(options.piece_size)
-    arguments = ["--block-size", block_size, "--output-interval", 0]
-    program, timed_program = (
-        [COMPILED_STENCIL] * 2 if options.compiled else (STENCIL, "timed_stencil")
-    )
-    calibration = run_under_tideover(
-        *layout, ["--spares", 0], [*arguments, "--steps", 20], None, program
-    )
+    arguments = ["--block-size", block_size, "--changed-share", options.changed_share]
+    calibration = run_under_mpiexec(*layout, [*arguments, "--steps", 50])
     arguments += ["--steps", round((options.kills + 1) * options.period / calibration.step_seconds)]
     period = options.period + options.silent * 2 * options.failure_timeout
     events = [
@@ -105,18 +88,14 @@ def main():
     run_options = ["--checkpoint-interval", f"{options.period / 2}s", "--store-interval", "1h"]
     run_options += ["--failure-timeout", f"{options.failure_timeout}s"]
     copy_seconds = statistics.median(
-        measure_copy_seconds(rank_count, options.piece_size, is_target_shared=False)
+        measure_copy_seconds(rank_count, options.piece_size, is_target_shared=True)
     )
-    with tempfile.TemporaryDirectory() as directory:
-        os.environ["STEP_TIMES_DIRECTORY"] = directory
-        run = run_under_tideover(*layout, run_options, arguments, {"events": events}, timed_program)
-        process_times = [np.fromfile(path)[1:] for path in Path(directory).iterdir()]
-        del os.environ["STEP_TIMES_DIRECTORY"]
-    if options.check:
-        check_digest(run, run_under_tideover(*layout, ["--spares", 0], arguments, None, program))
+    run = run_under_tideover(*layout, run_options, arguments, {"events": events})
+    check_digest(run, run_under_mpiexec(*layout, arguments))
 
     recoveries = defaultdict(list)
-    last_step_time = np.nanmax(run.step_end_times)
+    last_step_time = run.step_end_times[-1]
+    kill_times = [item.time for item in run.select(history.NodeKilled)]
     for kill in run.select(history.NodeKilled)[: options.kills]:
         if kill.time > last_step_time:
             print(f"{kill.member_id} was killed after the last step, and is not counted")
@@ -124,7 +103,10 @@ def main():
         if not next(item.step for item in run.select(history.Loaded) if item.time > kill.time):
             print(f"{kill.member_id} was killed before any state was saved, and is not counted")
             continue
-        kind, milestones = describe_recovery(run, kill, process_times, rank_count)
+        kind, milestones = describe_recovery(run, kill)
+        if kill.time + milestones["next step"] > find_next(kill_times, kill.time):
+            print(f"no step after the kill of {kill.member_id} was kept, so it is not counted")
+            continue
         recoveries[kind].append(milestones)
         for item in run.events if options.events else ():
             if 0 <= item.time - kill.time <= milestones["next step"]:

@@ -1,4 +1,4 @@
-"""Runs an example under `mpiexec` or `tideover run`, and returns what the run measured.
+"""Runs the compiled stencil under `mpiexec` or `tideover run`, and returns what the run measured.
 
 `BENCHMARK_PYTHON` names the interpreter of another installation of tideover, so that two versions
 are measured by the same code.
@@ -11,7 +11,6 @@ import sys
 import tempfile
 import time
 from dataclasses import dataclass, field
-from importlib import resources
 from pathlib import Path
 
 import numpy as np
@@ -21,7 +20,8 @@ from tideover.store.location import open_store
 
 PYTHON = os.environ.get("BENCHMARK_PYTHON", sys.executable)
 MPIEXEC = Path(PYTHON).with_name("mpiexec")
-STENCIL = "tideover.examples.stencil"
+JOB_NAME = "job"
+TIMING_NAME = "timing.json"
 COMPILED_STENCIL = Path(__file__).with_name("programs") / "compiled_stencil.c"
 MPICH_LOOPBACK_ENVIRONMENT = {
     "FI_PROVIDER": "tcp",
@@ -32,23 +32,32 @@ MPICH_LOOPBACK_ENVIRONMENT = {
 
 @dataclass
 class Run:
-    """One finished run. `step_end_times` are Unix times, and NaN where no rank kept one."""
+    """`step_end_times` are Unix times. A repeated step has that of its last try."""
 
     wall_seconds: float
     digest: str
     step_end_times: np.ndarray
     summary: dict = field(default_factory=dict)
     events: list = field(default_factory=list)
+    start_time: float = 0.0
 
     @property
     def step_seconds(self):
         """The median duration of a step."""
-        return float(np.nanmedian(np.diff(self.step_end_times)))
+        return float(np.median(np.diff(self.step_end_times)))
 
     @property
     def stepping_seconds(self):
         """The time from the end of the first step to the end of the last."""
-        return float(np.nanmax(self.step_end_times) - np.nanmin(self.step_end_times))
+        return float(self.step_end_times[-1] - self.step_end_times[0])
+
+    @property
+    def start_up_seconds(self):
+        return self.step_end_times[0] - self.start_time
+
+    @property
+    def finish_seconds(self):
+        return self.start_time + self.wall_seconds - self.step_end_times[-1]
 
     def select(self, entry_type):
         return [entry for entry in self.events if isinstance(entry, entry_type)]
@@ -64,22 +73,29 @@ def compute_piece_bytes(block_size):
     return 8 * (block_size + 2) ** 3
 
 
-def run_command(command, directory, environment=None):
-    """Run a command that ends with an example's arguments."""
-    timing_path = Path(directory) / "timing.json"
-    start_time = time.monotonic()
-    result = subprocess.run(
-        [*map(str, command), "--timing-file", timing_path],
-        cwd=directory,
-        env={**os.environ, **(environment or {})},
-        capture_output=True,
-        text=True,
-    )
-    wall_seconds = time.monotonic() - start_time
-    if result.returncode:
-        raise RuntimeError(f"{command} exited with {result.returncode}:\n{result.stderr[-4000:]}")
-    times = json.loads(timing_path.read_text())["step_end_times"]
-    return Run(wall_seconds, result.stdout.split()[-1], np.array(times, float))
+def run_stencil(prefix, arguments, output_directory=None, environment=None):
+    """Build the stencil and run it under `prefix`, which may divert its `output_directory`."""
+    with tempfile.TemporaryDirectory() as directory:
+        compiler, executable = Path(PYTHON).with_name("mpicc"), Path(directory, "stencil")
+        subprocess.run([compiler, "-O2", COMPILED_STENCIL, "-o", executable], check=True)
+        command = [*map(str, [*prefix, executable, *arguments]), "--timing-file", TIMING_NAME]
+        start_time = time.time()
+        result = subprocess.run(
+            command,
+            cwd=directory,
+            env=os.environ | (environment or {}),
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+        )
+        wall_seconds = time.time() - start_time
+        if result.returncode:
+            raise RuntimeError(
+                f"{command} exited with {result.returncode}:\n{result.stderr[-4000:]}"
+            )
+        timing_path = Path(output_directory or directory, TIMING_NAME)
+        times = np.array(json.loads(timing_path.read_text())["step_end_times"], float)
+    return Run(wall_seconds, result.stdout.split()[-1], times, start_time=start_time)
 
 
 def create_mpich_environment(node_count):
@@ -88,49 +104,34 @@ def create_mpich_environment(node_count):
     return MPICH_LOOPBACK_ENVIRONMENT | cliques
 
 
-def run_under_mpiexec(node_count, ranks_per_node, arguments, module=STENCIL):
-    """Use mpi4py on MPICH."""
-    environment = create_mpich_environment(node_count) | {"OPENBLAS_NUM_THREADS": "1"}
-    command = [MPIEXEC, "-n", node_count * ranks_per_node, PYTHON, "-m", module, *arguments]
-    with tempfile.TemporaryDirectory() as directory:
-        return run_command(command, directory, environment)
+def run_under_mpiexec(node_count, ranks_per_node, arguments):
+    """Like tideover, bind the ranks if there is a core for each."""
+    rank_count, cores = node_count * ranks_per_node, sorted(os.sched_getaffinity(0))
+    prefix = [MPIEXEC, "-n", rank_count]
+    if rank_count <= len(cores):
+        prefix += ["-bind-to", "user:" + ",".join(map(str, cores[:rank_count]))]
+    return run_stencil(prefix, arguments, environment=create_mpich_environment(node_count))
 
 
-def build_program(source, directory):
-    """Compile a C program with the client, and return the executable."""
-    executable = Path(directory, source.stem)
-    compiler, client = (
-        Path(PYTHON).with_name("mpicc"),
-        resources.files("tideover") / "client",
-    )
-    subprocess.run([compiler, "-O2", f"-I{client}", source, "-o", executable], check=True)
-    return executable
+def create_tideover_command(node_count, ranks_per_node, options, directory, trace=None):
+    """Return the command up to the program. Its store, summary and trace are in `directory`."""
+    command = [PYTHON, "-m", "tideover", "run", "--nodes", node_count]
+    command += ["--ranks-per-node", ranks_per_node, "--store", directory / "store"]
+    command += ["--job", JOB_NAME, "--summary", directory / "summary.json", *options]
+    if trace is not None:
+        (directory / "trace.json").write_text(json.dumps(trace))
+        command += ["--faults", directory / "trace.json"]
+    return [*command, "--exec"]
 
 
-def run_under_tideover(node_count, ranks_per_node, options, arguments, trace=None, module=STENCIL):
-    """The store is in memory, so that only `--store-bandwidth` limits it.
-
-    `module` may be the path of a script or of a C source file.
-    """
-    with (
-        tempfile.TemporaryDirectory(dir="/dev/shm") as directory,
-        tempfile.TemporaryDirectory() as build_directory,
-    ):
-        program = ["-m", module]
-        if isinstance(module, Path) and module.suffix == ".py":
-            program = [module]
-        elif isinstance(module, Path):
-            program = ["--exec", build_program(module, build_directory)]
-        store_path, summary_path = Path(directory, "store"), Path(directory, "summary.json")
-        command = [PYTHON, "-m", "tideover", "run", "--nodes", node_count]
-        command += ["--ranks-per-node", ranks_per_node, "--store", store_path, "--job", "job"]
-        command += ["--summary", summary_path, *options]
-        if trace is not None:
-            Path(directory, "trace.json").write_text(json.dumps(trace))
-            command += ["--faults", "trace.json"]
-        run = run_command([*command, *program, *arguments], directory)
-        run.summary = json.loads(summary_path.read_text())
-        run.events = read_events(open_store(str(store_path), "job"))
+def run_under_tideover(node_count, ranks_per_node, options, arguments, trace=None, directory=None):
+    """Without `directory` the store is in memory, so that only `--store-bandwidth` limits it."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as temporary_directory:
+        directory = directory or Path(temporary_directory)
+        prefix = create_tideover_command(node_count, ranks_per_node, options, directory, trace)
+        run = run_stencil(prefix, arguments, directory / "store" / JOB_NAME / "output")
+        run.summary = json.loads((directory / "summary.json").read_text())
+        run.events = read_events(open_store(str(directory / "store"), JOB_NAME))
     return run
 
 

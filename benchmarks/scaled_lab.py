@@ -50,16 +50,13 @@ class ScaledLab:
     def list_arguments(self, step_count):
         """Return the stencil's arguments."""
         return [
-            *("--block-size", self.block_size, "--steps", step_count, "--output-interval", 0),
+            *("--block-size", self.block_size, "--steps", step_count),
             *("--setup-seconds", SETUP_SECONDS / self.time_scale),
             *("--step-seconds", self.sleep_seconds),
         ]
 
-    def create_trace(self, reclaim_count, unwarned_count, seed, period_count=1):
-        """Return a Poisson trace, given its number of events. An unwarned loss is silent.
-
-        The events repeat `period_count` times, so that a slow run does not outlast the faults.
-        """
+    def create_trace(self, reclaim_count, unwarned_count, seed):
+        """Return a Poisson trace, given its number of events. An unwarned loss is silent."""
         generator = random.Random(seed)
         duration = reclaim_count * SECONDS_PER_RECLAIM
         # The last twentieth is free of events, so that a faster run does not skip one.
@@ -69,17 +66,16 @@ class ScaledLab:
         return {
             "node_count": self.node_count,
             "failure_domain_count": 2,
-            "duration_s": duration * period_count,
+            "duration_s": duration,
             "seed": seed,
             "boot_delays_s": [
                 MEDIAN_BOOT_SECONDS * generator.lognormvariate(0, 0.3) for _ in range(reclaim_count)
             ],
             "events": [
                 {
-                    "time_s": time + period * duration,
+                    "time_s": time,
                     **({"kind": "kill"} if index in unwarned else warned_event),
                 }
-                for period in range(period_count)
                 for index, time in enumerate(times)
             ],
         }

@@ -9,8 +9,8 @@ Both use shared memory inside a node and loopback TCP between nodes, with a rank
 import argparse
 
 from benchmarks import turns
-from benchmarks.runs import STENCIL
 
+STENCIL = "tideover.examples.stencil"
 SOLVER = "tideover.examples.solver"
 NO_OUTPUT = ("--output-interval", 0)
 WORKLOADS = {

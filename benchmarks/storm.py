@@ -164,7 +164,7 @@ def print_restore(run, node_count, store_seconds):
     print(
         f"  the restore took {resume_time - start_time:.1f} s, with {store_seconds:.1f} s at the "
         f"store's limit, and {download_count} downloads for {node_count} bundles, through "
-        f"{describe_faults(run, start_time, resume_time)}; the first new step ended "
+        f"{describe_faults(run, start_time, resume_time)}; the next step ended "
         f"{end_time - kill_time:.1f} s after the kill"
     )
     print_appends(run, [(start_time, resume_time)], "the restore")
@@ -241,7 +241,6 @@ def parse_options():
 
 def main():
     options = parse_options()
-    os.environ["PYTHONPATH"] = str(Path(__file__).parents[1])
     node_count, scale = options.nodes, options.time_scale
     lab = ScaledLab(
         node_count, options.ranks_per_node, scale, options.piece_bytes, options.step_seconds
@@ -279,13 +278,12 @@ def main():
             run_options,
             lab.list_arguments(options.steps),
             trace,
-            "benchmarks.timed_stencil",
         )
         reference = reference or run
         check_digest(run, reference)
         counts = ", ".join(
             f"{name}_count {run.summary[name + '_count']}"
-            for name in ("takeover", "rollback", "relaunch", "skipped_fault")
+            for name in ("takeover", "rollback", "skipped_fault")
         )
         print(f"{case}: {run.wall_seconds:.0f} s, digest {run.digest}, {counts}")
         printers[case](run, node_count, store_seconds)

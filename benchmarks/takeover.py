@@ -2,25 +2,23 @@
 
     python -m benchmarks.takeover [--ranks-per-node 8] [--piece-size 14MB] [--transfer-seconds 2.5]
 
-The loss covers the whole time from the notice until the source has gone; see `accounting.py`. On
-one machine the shadows compete with the job for cores and memory bandwidth, which they do not on a
-cluster. `--step-seconds` makes the steps sleep, which takes that out.
+The loss covers the whole time from the notice until the source has gone; see `accounting.py`.
 """
 
 import argparse
+import math
 import os
 import statistics
 
 from benchmarks.accounting import compute_account
-from benchmarks.designs import create_design_environment
+from benchmarks.copy_time import measure_copy_seconds
 from benchmarks.runs import (
     check_digest,
     compute_block_size,
     compute_piece_bytes,
+    run_under_mpiexec,
     run_under_tideover,
 )
-from benchmarks.time_lost import TIMED_STENCIL
-from tideover.protocol import history
 from tideover.support.units import parse_size
 
 QUIET_SECONDS = 2.0
@@ -32,44 +30,41 @@ def main():
     add("--nodes", type=int, default=2)
     add("--ranks-per-node", type=int, default=8)
     add("--piece-size", type=parse_size, default="14MB")
-    add("--transfer-seconds", type=float, default=2.5)
-    add("--step-seconds", type=float, default=0.0, help="extra sleep in each step")
-    add("--setup-seconds", type=float, default=1.5, help="an upper estimate of the set-up time")
+    add("--transfer-seconds", type=float, default=2.5, help="sets the link's cap; 0: no cap")
+    add("--changed-share", default="0.5", help="of the state, in each step")
+    add("--large-factor", type=int, default=1, help="of every eighth rank's state")
     add("--reclaims", type=int, default=3)
-    add("--uneven", action="store_true")
-    add("--methods", nargs="+", default=["copy", "auto"])
     options = parser.parse_args()
-    os.environ.update(create_design_environment("default"))
+    layout = (options.nodes, options.ranks_per_node)
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-math.prod(layout) :])
     block_size = compute_block_size(options.piece_size)
-    node_bytes = compute_piece_bytes(block_size) * options.ranks_per_node
-    period = QUIET_SECONDS + 2 * options.setup_seconds + 5.5 * options.transfer_seconds
+    piece_bytes = compute_piece_bytes(block_size)
+    period = 2 * QUIET_SECONDS + 4 * max(1.0, options.transfer_seconds)
     events = [
-        {"time_s": period * (index + 1), "kind": "reclaim", "notice_s": 10 * period}
+        {"time_s": period * (index + 0.5), "kind": "reclaim", "notice_s": 10 * period}
         for index in range(options.reclaims)
     ]
-    arguments = ["--block-size", block_size, "--output-interval", 0]
-    arguments += ["--step-seconds", options.step_seconds, *["--uneven"] * options.uneven]
-    layout = (options.nodes, options.ranks_per_node)
-    calibration = run_under_tideover(*layout, ["--spares", 0], [*arguments, "--steps", 20])
-    arguments += ["--steps", round((options.reclaims + 1.3) * period / calibration.step_seconds)]
-    runs = []
-    for method in options.methods:
-        run_options = ["--takeover", method, "--checkpoint-interval=5m", "--store-interval=1h"]
-        run_options += ["--link-bandwidth", f"{node_bytes / options.transfer_seconds:.0f}B/s"]
-        run = run_under_tideover(*layout, run_options, arguments, {"events": events}, TIMED_STENCIL)
-        runs.append(run)
-        check_digest(run, runs[0])
-        losses = compute_account(run, quiet_seconds=QUIET_SECONDS).list_seconds_per_fault()
-        ratios = [item / options.transfer_seconds for item in losses["warned"] + losses["burst"]]
-        takeovers = run.select(history.TakeoverFinished)
-        holds = {item["step"]: item["seconds"] for item in run.summary["interruptions"]}
+    arguments = ["--block-size", block_size, "--changed-share", options.changed_share]
+    arguments += ["--large-factor", options.large_factor]
+    calibration = run_under_mpiexec(*layout, [*arguments, "--steps", 50])
+    arguments += ["--steps", round(options.reclaims * period / calibration.step_seconds)]
+    run_options = ["--checkpoint-interval=5m", "--store-interval=1h"]
+    copies = measure_copy_seconds(math.prod(layout), piece_bytes, is_target_shared=True)
+    units = {"s": 1.0, "copies": statistics.median(copies)}
+    if options.transfer_seconds:
+        rate = piece_bytes * options.ranks_per_node / options.transfer_seconds
+        run_options += ["--link-bandwidth", f"{rate:.0f}B/s"]
+        units["transfer times"] = options.transfer_seconds
+    run = run_under_tideover(*layout, run_options, arguments, {"events": events})
+    check_digest(run, run_under_mpiexec(*layout, arguments))
+    losses = compute_account(run, quiet_seconds=QUIET_SECONDS).list_seconds_per_fault()
+    seconds = losses["warned"] + losses["burst"]
+    holds = (f"{item['seconds']:.3f}" for item in run.summary["interruptions"])
+    print(f"step {1000 * run.step_seconds:.1f} ms; holds, s:", *holds)
+    for name, unit in units.items():
         print(
-            f"{method}: step {1000 * run.step_seconds:.1f} ms;",
-            ", ".join(f"{item.method} held {holds[item.step]:.3f} s" for item in takeovers),
-        )
-        print(
-            f"{method}: lost / transfer: {statistics.median(ratios):.3f} "
-            f"({min(ratios):.3f} to {max(ratios):.3f})"
+            f"lost, {name}: {statistics.median(seconds) / unit:.2f} "
+            f"({min(seconds) / unit:.2f} to {max(seconds) / unit:.2f}, n={len(seconds)})"
         )
 
 

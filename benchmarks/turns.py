@@ -6,8 +6,8 @@ total times, with a 95% bootstrap interval over the rounds. `programs/turn_clien
 side.
 
 Idle agents wake at whole seconds of the wall clock, so turns of random length sample them fairly.
-Timers that fall due during a suspension fire before the next turn, which hides some of their work;
-`benchmarks.idle_agents` measures all of it. A suspended job keeps its reserved cores, so only the
+Timers that fall due during a suspension fire before the next turn, which hides some of their work.
+A suspended job keeps its reserved cores, so only the
 first of two jobs that bind their ranks gets them.
 """
 
@@ -31,9 +31,9 @@ from benchmarks.runs import create_mpich_environment
 PROGRAM_DIRECTORY = Path(__file__).with_name("programs")
 REFERENCE_NAME = "MPICH"
 START_TIMEOUT_SECONDS = 300
-# No checkpoint or rehearsal falls into a turn, and a suspended node does not count as lost.
+# No checkpoint falls into a turn, and a suspended node does not count as lost.
 TIDEOVER_OPTIONS = (
-    *("--spares", "0", "--takeover", "copy", "--checkpoint-interval", "1h"),
+    *("--spares", "0", "--checkpoint-interval", "1h"),
     *("--max-loss", "2h", "--store-interval", "2h"),
 )
 
@@ -58,7 +58,6 @@ class Job:
     process: subprocess.Popen
     stream: object = None
     processes: tuple = ()
-    rank_pids: tuple = ()
 
     def run_turn(self, workload, count):
         """Resume the job for one call of `run_workload`."""
@@ -119,15 +118,13 @@ def list_runtimes(options, cores):
 
 
 @contextlib.contextmanager
-def start_jobs(options, program, arguments=(), *, has_reference=True):
+def start_jobs(options, program, arguments=()):
     """Start `program` under each runtime, and yield the suspended jobs."""
     core_count = options.nodes * options.ranks_per_node + options.free_cores
     cores = sorted(os.sched_getaffinity(0))[options.first_core :][:core_count]
     with contextlib.ExitStack() as stack:
         jobs = []
         for name, (prefix, environment) in list_runtimes(options, cores).items():
-            if name == REFERENCE_NAME and not has_reference:
-                continue
             directory = stack.enter_context(tempfile.TemporaryDirectory())
             listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
             listener.settimeout(START_TIMEOUT_SECONDS)
@@ -147,7 +144,7 @@ def start_jobs(options, program, arguments=(), *, has_reference=True):
                 job.stream = stack.enter_context(listener.accept()[0]).makefile("rw")
             except TimeoutError:
                 sys.exit(f"{name} did not start:\n{Path(directory, 'stderr').read_text()}")
-            job.rank_pids = tuple(json.loads(job.stream.readline()))
+            job.stream.readline()
             time.sleep(2)  # The start-up of a job ends with its first commit.
             job.processes = job.list_processes()
             job.suspend()

@@ -1,40 +1,27 @@
-/* A smoothing stencil with the client, for the benchmarks. It takes the Python stencil's
- * --block-size, --steps and --timing-file, and ignores its other options. Every step changes all of
- * the state. The restart file is one fwrite to a new file. */
-#include <fcntl.h>
-#include <libgen.h>
+/* A smoothing stencil in plain MPI. Each option takes a value:
+ *
+ *   --block-size     A rank has (size + 2)^3 doubles.
+ *   --steps
+ *   --timing-file    Gets the time at which each step ended on rank 0. The times roll back with
+ *                    the job, so a repeated step has that of its last try.
+ *   --changed-share  The share of a rank's state that each step changes; 1 by default.
+ *   --large-factor   Every eighth rank has this many times the state and the work; 1 by default.
+ *   --setup-seconds, --step-seconds   Extra sleep. */
 #include <mpi.h>
 #include <stdint.h>
-#include <sys/mman.h>
-#include <sys/stat.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
 #include <time.h>
 
-#include "tideover.h"
-
-enum { MAX_STEP_COUNT = 1 << 20 };
-
-static const char *get_option(char **argv, const char *name) {
-    while (strcmp(*argv, name)) argv++;
-    return argv[1];
+static const char *get_option(char **argv, const char *name, const char *default_value) {
+    while (*argv && strcmp(*argv, name)) argv++;
+    return *argv && argv[1] ? argv[1] : default_value;
 }
 
-/* A mapping survives a kill. */
-static double *map_times(const char *directory, long number) {
-    char path[4096];
-    snprintf(path, sizeof path, "%s/%ld", directory, number);
-    int descriptor = open(path, O_RDWR | O_CREAT, 0600);
-    if (ftruncate(descriptor, 8 * MAX_STEP_COUNT)) abort();
-    return mmap(NULL, 8 * MAX_STEP_COUNT, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
-}
-
-static void transfer_restart(const char *directory, int is_write, long *step, double *field,
-                             size_t cell_count) {
-    char path[4096];
-    snprintf(path, sizeof path, "%s/restart", directory);
-    FILE *file = fopen(path, is_write ? "wb" : "rb");
-    size_t count = is_write ? fwrite(field, 8, cell_count, file) + fwrite(step, 8, 1, file)
-                            : fread(field, 8, cell_count, file) + fread(step, 8, 1, file);
-    if (count != cell_count + 1 || fclose(file)) abort();
+static void sleep_for(double seconds) {
+    struct timespec duration = {seconds, 1e9 * (seconds - (long)seconds)};
+    if (seconds > 0) nanosleep(&duration, NULL);
 }
 
 int main(int argc, char **argv) {
@@ -42,40 +29,31 @@ int main(int argc, char **argv) {
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
-    long step = 0, step_count = atol(get_option(argv, "--steps"));
-    size_t side = atol(get_option(argv, "--block-size")) + 2, plane = side * side;
-    size_t cell_count = plane * side;
-    const char *timing_file = get_option(argv, "--timing-file");
-    const char *times_directory = getenv("STEP_TIMES_DIRECTORY");
-    /* These times outlive a rollback on purpose, which tideover allows in a hidden directory. */
-    char first_directory[4096];
-    snprintf(first_directory, sizeof first_directory, "%s/.times", dirname(strdup(timing_file)));
-    mkdir(first_directory, 0700);
-    double *first_times = map_times(first_directory, rank), sum = 0;
-    double *own_times = times_directory ? map_times(times_directory, getpid()) : NULL;
-    double *field = malloc(8 * (cell_count + plane));
+    long step_count = atol(get_option(argv, "--steps", "100"));
+    size_t side = atol(get_option(argv, "--block-size", "32")) + 2, plane = side * side;
+    size_t factor = rank % 8 == 1 ? atol(get_option(argv, "--large-factor", "1")) : 1;
+    size_t cell_count = plane * side * factor;
+    size_t changed_count = cell_count * atof(get_option(argv, "--changed-share", "1"));
+    double step_seconds = atof(get_option(argv, "--step-seconds", "0")), maximum = 0;
+    double *field = malloc(8 * (cell_count + plane)), *end_times = calloc(step_count, 8);
 
-    const char *directory = tideover_get_restart_directory();
-    if (directory) transfer_restart(directory, 0, &step, field, cell_count);
-    for (size_t i = 0; !directory && i < cell_count; i++) field[i] = (i * (rank + 3)) % 1013;
-    while (step < step_count) {
+    for (size_t i = 0; i < cell_count; i++) field[i] = (i * (rank + 3)) % 1013 + 1e-9 * i;
+    sleep_for(atof(get_option(argv, "--setup-seconds", "0")));
+    for (long step = 0; step < step_count; step++) {
         MPI_Sendrecv(field, plane, MPI_DOUBLE, (rank + rank_count - 1) % rank_count, 0,
                      field + cell_count, plane, MPI_DOUBLE, (rank + 1) % rank_count, 0,
                      MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-        MPI_Allreduce(&field[step % plane], &sum, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
-        for (size_t i = 0; i < cell_count; i++) {
+        /* A maximum has the same bits in every order of reduction. */
+        double value = field[step % plane] + field[cell_count + step % plane];
+        MPI_Allreduce(&value, &maximum, 1, MPI_DOUBLE, MPI_MAX, MPI_COMM_WORLD);
+        for (size_t i = 0; i < changed_count; i++) {
             field[i] = 0.25 * (field[i] + field[i + 1] + field[i + side] + field[i + plane]);
-            field[i] += 1e-6 * sum;
+            field[i] += 1e-6 * maximum;
         }
+        sleep_for(step_seconds);
         struct timespec now;
         clock_gettime(CLOCK_REALTIME, &now);
-        if (!first_times[step]) first_times[step] = now.tv_sec + 1e-9 * now.tv_nsec;
-        if (own_times) *own_times++ = now.tv_sec + 1e-9 * now.tv_nsec;
-        step++;
-        if ((directory = tideover_begin_checkpoint(step, step == step_count))) {
-            transfer_restart(directory, 1, &step, field, cell_count);
-            tideover_end_checkpoint();
-        }
+        if (rank == 0) end_times[step] = now.tv_sec + 1e-9 * now.tv_nsec;
     }
 
     uint64_t own_digest = 0, digest, bits;
@@ -85,9 +63,9 @@ int main(int argc, char **argv) {
     }
     MPI_Reduce(&own_digest, &digest, 1, MPI_UINT64_T, MPI_SUM, 0, MPI_COMM_WORLD);
     if (rank == 0) {
-        FILE *file = fopen(timing_file, "w");
+        FILE *file = fopen(get_option(argv, "--timing-file", "timing.json"), "w");
         for (long i = 0; i < step_count; i++)
-            fprintf(file, "%s%.6f", i ? ", " : "{\"step_end_times\": [", first_times[i]);
+            fprintf(file, "%s%.6f", i ? ", " : "{\"step_end_times\": [", end_times[i]);
         fputs("]}", file);
         fclose(file);
         printf("%016llx\n", (unsigned long long)digest);

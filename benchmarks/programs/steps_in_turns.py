@@ -1,7 +1,7 @@
 """Runs a module's steps in the turns of `benchmarks.turns`: PORT MODULE [ARGUMENT]...
 
 The module keeps a digest of its results in `state["checksum"]`. Each turn starts with an untimed
-step. For the workload "end-times", rank 0 reports the wall-clock time at the end of each step.
+step.
 """
 
 import runpy
@@ -18,21 +18,18 @@ run_steps = job.run
 
 def run_steps_in_turns(advance, state, step_count):
     first_step = last_step = FIRST_TURN_STEP - 1
-    start_time, end_times = 0.0, None
+    start_time = 0.0
 
     def advance_in_turn(state, step):
-        nonlocal first_step, last_step, start_time, end_times
+        nonlocal first_step, last_step, start_time
         if step > last_step:
-            workload, count = receive_turn(job.comm)
+            _, count = receive_turn(job.comm)
             first_step, last_step = step, step + count
-            end_times = [] if workload == "end-times" else None
         advance(state, step)
-        if end_times is not None and job.comm.rank == 0:
-            end_times.append(time.time())
         if step >= FIRST_TURN_STEP and step == first_step:
             start_time = time.perf_counter()
         elif step >= FIRST_TURN_STEP and step == last_step:
-            report_turn(job.comm, start_time, state["checksum"] if end_times is None else end_times)
+            report_turn(job.comm, start_time, state["checksum"])
 
     run_steps(advance_in_turn, state, 1 << 40)
 

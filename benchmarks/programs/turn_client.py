@@ -2,13 +2,12 @@
 
 import functools
 import json
-import os
 import socket
 import sys
 import time
 
 PORT = int(sys.argv[1])
-# Earlier steps are recorded or verified. A rehearsal's replica ends some steps after step 140.
+# No checkpoint can hold the connection to the benchmark, so it is opened after the first commit.
 FIRST_TURN_STEP = 250
 # Resuming a job delivers its overdue timers, and its caches are cold.
 SETTLING_SECONDS = 0.02
@@ -21,10 +20,10 @@ def connect_to_benchmark():
 
 def receive_turn(comm):
     """Return the next turn's workload and repetition count, on every rank."""
-    turn, pids = None, comm.gather(os.getpid())
+    turn = None
     if comm.rank == 0:
         if not connect_to_benchmark.cache_info().currsize:
-            print(json.dumps(pids), file=connect_to_benchmark(), flush=True)
+            print("ready", file=connect_to_benchmark(), flush=True)
         turn = json.loads(connect_to_benchmark().readline())
         time.sleep(SETTLING_SECONDS)
     return comm.bcast(turn)

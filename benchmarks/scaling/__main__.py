@@ -1,8 +1,9 @@
 """Runs jobs of small state through checkpoints, reclaims, a squeeze and two losses, and times them.
 
-python -m benchmarks.scaling 16x1 64x1 256x1 1000x1 64x48 --output results.jsonl
+python -m benchmarks.scaling 16x1 64x1 --output results.jsonl
 
 Each job must pass `tideover check` and match an uninterrupted run. Layouts are NODESxRANKS.
+The ranks are interpreters, whose images have about 90 MB; 1,000 nodes need a compiled program.
 """
 
 import argparse

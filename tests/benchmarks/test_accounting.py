@@ -67,10 +67,10 @@ def test_sudden_loss_is_split_into_recovery_capacity_and_recomputation():
         history.CapacityChanged(False, time=25.0),
         history.RecoveryFinished("rollback", 16, time=26.0),
     ]
-    # Steps 16 to 20 are repeated from time 26, and step 21 ends at time 32.
-    account = compute_account(create_run({20: 11.0}, events))
-    check_causes(account, recovery=3.0, capacity=3.0, recomputation=5.0)
-    assert account.list_seconds_per_fault() == {"warned": [], "sudden": [8.0], "burst": []}
+    # The work since time 16 is discarded, and the next step that lasts ends at time 27.
+    account = compute_account(create_run({16: 10.0}, events))
+    check_causes(account, recovery=2.5, capacity=3.0, recomputation=4.5)
+    assert account.list_seconds_per_fault() == {"warned": [], "sudden": [7.0], "burst": []}
 
 
 def test_overlapping_losses_are_a_burst():

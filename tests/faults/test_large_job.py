@@ -1,4 +1,4 @@
-"""As many nodes as the machine allows. `python -m benchmarks.scaling` runs 1,000 of them."""
+"""As many nodes as the machine allows. `python -m benchmarks.scaling` runs more."""
 
 import os
 
