@@ -150,3 +150,13 @@ def test_finished_job_is_refused_after_an_edit_of_a_file_that_it_read(job):
         exit_code, messages = run()
         assert (exit_code, str(settings_path) in messages) == (1, True)
     assert job.read_output() == {"result": b"amp=2"}
+
+
+@pytest.mark.usefixtures("kernel_support")
+def test_genv_sets_a_variable_for_all_programs(job):
+    (job.directory / "model.py").write_text(PROGRAM)
+    command = ("model.py", ":", "model.py", ":", "-env", "API_TOKEN", "own", "model.py")
+    job.start("--spares", 0, "-genv", "API_TOKEN", "-a=b", "-n", 1, *command)
+    job.finish()
+    assert job.read_output() == {"result_0": b"3 -a=b", "result_1": b"3 -a=b", "result_2": b"3 own"}
+    assert "-genv API_TOKEN VALUE" in job.read_status().resume_command

@@ -130,14 +130,21 @@ def test_job_ends_if_output_directory_is_symbolic_link(job, has_fault):
     job.assert_output_or_error(job.start_model("--spares", 0), expected, "symbolic link")
 
 
-@pytest.mark.xfail(reason="K19: a completion that no abort stops restores a file", strict=True)
-def test_unstoppable_completion_does_not_restore_a_removed_file(open_bucket, mock_s3):
-    writer, successor = open_bucket(mock_s3), open_bucket(mock_s3)
+def test_file_that_a_late_upload_restores_after_the_finish_is_named(job):
+    """K19. tests/file_storage/test_publication.py has such an upload before the finish."""
+    job.write_program(
+        setup='(path := output_directory / "scratch").write_text("stale")',
+        end="path.unlink()",
+        step_count=20,
+        is_held=True,
+    )
+    expected, path = job.run_reference(rank_count=1), job.output_path / "scratch"
+    options = ("--nodes", 1, "--spares", 0, "--checkpoint-interval", "1s")
+    launcher = job.start_model(*options)
+    job.wait_until(path.exists, "the file's publication")
+    job.assert_output(launcher, expected)
 
-    def remove_file():
-        successor.fence_guarded_writes()
-        successor.delete("output/a")
-
-    mock_s3.delay_completion, mock_s3.is_completion_abortable = remove_file, False
-    writer.put_guarded("output/a", [b"stale"], lambda: True)
-    assert successor.get("output/a") is None
+    path.write_text("stale")
+    launcher = job.start_model(*options)
+    assert launcher.wait() == 1, launcher.describe_result()
+    assert "differs from its last commit in 1 files, such as 'scratch'" in launcher.stderr

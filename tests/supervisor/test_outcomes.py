@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from tests.harness.builds import build_program
 from tests.harness.commands import read_files
 from tests.harness.driver import TOKEN
 
@@ -71,3 +72,18 @@ if comm.rank == 1:
     assert "passed-on" in stdout
     assert TOKEN not in stdout
     assert "hidden-key" not in stdout
+
+
+def test_diagnosis_quotes_the_cause_above_a_fortran_backtrace(job):
+    (source_path := job.root / "model.f90").write_text("""
+        do index = 1, 100
+            write (0, *) "earlier warning"
+        end do
+        open (10, file="absent.nml", status="old")
+        end
+    """)
+    launcher = job.start("-n", 1, "--spares", 0, build_program(job.root, source_path))
+    assert launcher.wait() == 1
+    message = job.read_status().message
+    assert "Cannot open file 'absent.nml'" in message
+    assert message.count("earlier warning") < 20

@@ -32,7 +32,7 @@ class ProgramCommand(TyperCommand):
     def __init__(self, *arguments: Any, **keywords: Any) -> None:
         super().__init__(*arguments, **keywords)
         for parameter in self.params:
-            if "-env" in parameter.opts:
+            if {"-env", "-genv"} & {*parameter.opts}:
                 parameter.nargs = 2
 
 
@@ -405,6 +405,10 @@ class JobOptions:
     variable_pairs: Annotated[
         list[Any] | None,
         create_option("NAME VALUE", str, "Set a variable for the first program only.", "-env"),
+    ] = None
+    global_variable_pairs: Annotated[
+        list[Any] | None,
+        create_option("NAME VALUE", str, "Set a variable for all programs.", "-genv"),
     ] = None
     working_directory: Annotated[
         str | None,

@@ -66,8 +66,12 @@ def create_program(options: JobOptions) -> Program:
 
 
 def _create_command(text: CommandText, index: int, options: JobOptions) -> RankCommand:
-    """The `-x` before the first program applies to all, and `-m` and `--exec` only to that one."""
-    items = [item.partition("=") for item in (*(options.passed_variables or ()), *text.variables)]
+    """`-genv` and the first program's `-x` apply to all, and `-m` and `--exec` to the first."""
+    shared = [
+        *(options.passed_variables or ()),
+        *map("=".join, options.global_variable_pairs or ()),
+    ]
+    items = [item.partition("=") for item in (*shared, *text.variables)]
     if not all(name and is_encodable(name + value) for name, _, value in items):
         raise ConfigurationError("-x and -env need a variable's name, and text in valid UTF-8")
     variables = {name: value for name, separator, value in items if separator}

@@ -50,7 +50,7 @@ def format_resume_command(program_word_count: int, run_id: str | None = None) ->
 def _hide_credentials(words: list[str]) -> list[str]:
     hidden = words.copy()
     for index, word in enumerate(words):
-        if index >= 2 and words[index - 2] == "-env":
+        if index >= 2 and words[index - 2] in ("-env", "-genv"):
             prefix, name, value = "", words[index - 1], word
         elif match := re.fullmatch(r"((?:-x|--export=)?([^=]+)=)(.*)", word, re.DOTALL):
             prefix, name, value = match.groups()

@@ -77,7 +77,8 @@ class FuseDevice:
             except BlockingIOError:
                 return
             except OSError as error:
-                if error.errno != errno.ENODEV:
+                # A read that coincides with the abort of the connection gets ECONNABORTED.
+                if error.errno not in (errno.ENODEV, errno.ECONNABORTED):
                     raise
                 asyncio.get_running_loop().remove_reader(self._descriptor)  # It is unmounted.
                 return

@@ -14,7 +14,9 @@ from tideover.supervisor import messages
 
 # Text that overwrites itself with carriage returns may never end its line.
 MAX_PROGRESS_BYTES = 1 << 16
-MAX_QUOTED_BYTES = 400
+# A runtime library prints its backtrace after the cause.
+MAX_QUOTED_LINE_COUNT = 20
+MAX_QUOTED_BYTES = 3000
 
 
 class LinePosition(msgspec.Struct, frozen=True):
@@ -89,10 +91,11 @@ class RankStreams:
             self._error_tail = (self._error_tail + text)[-MAX_QUOTED_BYTES:]
             self._send(messages.ErrorTextRead(self._rank, text))
 
-    def get_last_error_line(self) -> str:
-        """Return the end of the last line of standard error that is not blank."""
+    def list_last_error_lines(self) -> list[str]:
+        """Return the last lines of standard error that are not blank."""
         self.forward_text()
-        return self._error_tail.rstrip().rpartition(b"\n")[2].strip().decode(errors="replace")
+        lines = (line.strip().decode(errors="replace") for line in self._error_tail.splitlines())
+        return list(filter(None, lines))[-MAX_QUOTED_LINE_COUNT:]
 
     def end_line(self) -> None:
         """End the last line of a rank that has exited without an error."""

@@ -203,8 +203,8 @@ class Supervisor:
         return RankFailedError(kind, f"rank {rank} failed {location}: {text}")
 
     def _quote_last_error(self, rank: int) -> str:
-        line = self._trees.streams[rank - self._settings.first_rank].get_last_error_line()
-        return f" (its last line on standard error: {line})" if line else ""
+        lines = self._trees.streams[rank - self._settings.first_rank].list_last_error_lines()
+        return "\n  ".join([". Its last lines on standard error:", *lines]) if lines else ""
 
     def _end_ranks(self, failure: messages.Failed | None) -> NoReturn:
         """Kill the ranks, but keep the sandbox, whose file server has the failure's evidence."""
