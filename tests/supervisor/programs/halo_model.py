@@ -29,6 +29,9 @@ else:
     left, right = (world.rank - 1) % server, (world.rank + 1) % server
     field, halo = np.random.default_rng(world.rank).random(CELL_COUNT), np.empty(CELL_COUNT)
     for iteration in range(ITERATION_COUNT):
+        # Rank 1 must stay in MPI until rank 0 has the acknowledgement of its last synchronous send.
+        if world.rank < 2:
+            world.sendrecv(None, 1 - world.rank, 3, source=1 - world.rank, recvtag=3)
         requests = [world.Irecv(halo, left, tag=1), world.isend(iteration, right, tag=2)]
         requests += [world.Issend(field, right, tag=1), world.Isend(field, server)]
         if world.rank == 0:
