@@ -205,6 +205,60 @@ def test_other_variables_and_temporary_files_need_state_only(job):
     assert launcher.returncode == 0 and "[3, 4]" in launcher.stdout
 
 
+def test_attribute_that_state_dict_omits_needs_state_only(job):
+    setup = """
+    class Solver:
+        def __init__(self):
+            self.field, self.work, self.time = np.zeros(3), np.zeros(3), 0.0
+        def state_dict(self):
+            return {"values": self.field.tolist()}
+        def load_state_dict(self, values):
+            self.field = np.array(values["values"])
+    state["solver"] = solver = Solver()
+    """
+    step = """
+    job.discard(solver.work)
+    solver.work[:] = step + 1
+    solver.field += solver.work
+    solver.time += 0.5
+    """
+    end = "print('end', solver.field[0], solver.time)"
+    job.write_program(setup, step, end, step_count=3)
+    run_job(job, "source", *OPTIONS, "model.py", 0)
+    job.write_program(setup, step, end, step_count=5)
+
+    launcher = run_model(job, *IMPORT)
+    assert launcher.returncode == 1 and "carry over: state['solver'].time. Save" in launcher.stderr
+    launcher = run_model(job, *IMPORT, "--fresh", "--state-only")
+    assert launcher.returncode == 0 and "end 15.0 1.0" in launcher.stdout
+
+
+def test_logs_show_the_lines_of_the_corrected_program(job):
+    job.write_program(step_count=5)
+    run_job(job, "source", *OPTIONS, "--nodes", 1, "model.py", 0)
+    for step, exit_code in (('print("wrong"); assert step < 5', 1), ('print("right", step)', 0)):
+        job.write_program(step=step, step_count=8)
+        assert run_model(job, *IMPORT, "--nodes", 1).returncode == exit_code, job.launcher.stderr
+    text = job.run_command("logs", "--rank", 0)
+    lines = [line for line in text.splitlines() if line.startswith("[rank 0] right")]
+    assert lines == [f"[rank 0] right {step}" for step in (5, 6, 7)]
+
+
+def test_import_of_a_replaced_source_is_refused(job):
+    job.write_program(step_count=10)
+    expected = job.run_reference()
+    job.write_program(step='state["u"] += 1', step_count=5)
+    run_job(job, "source", *OPTIONS, "model.py", 0)
+    job.write_program(step="assert step != 5", step_count=10)
+    assert run_model(job, *IMPORT).returncode == 1
+    job.write_program(step_count=5)
+    run_job(job, "source", *OPTIONS, "--fresh", "model.py", 0)
+    job.write_program(step_count=10)
+    launcher = run_model(job, *IMPORT)
+    assert launcher.returncode == 1 and "an earlier job of that name" in launcher.stderr
+    job.assert_output(job.start_model(*IMPORT, "--fresh"), expected)
+
+
 @pytest.mark.parametrize(
     ("setup", "message"),
     [

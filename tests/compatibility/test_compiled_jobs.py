@@ -3,6 +3,8 @@
 import pytest
 
 from tests.compatibility.released_job import FINISH_MESSAGE, UPGRADE_MESSAGE
+from tests.harness.commands import TIDEOVER, assert_equal_files, read_files
+from tests.harness.driver import JOB_NAME
 from tests.harness.releases import RELEASES
 
 
@@ -52,3 +54,27 @@ def test_same_command_resumes_process_images(released, release):
     launcher = released.resume()
     released.assert_finishes(expected)
     assert UPGRADE_MESSAGE in launcher.stderr
+
+
+def test_agents_migrate_restart_files(released):
+    released.select_model("c9594b4c", "CLIENT")
+    expected = released.run_reference()
+    released.stop_release()
+    job = released.job
+    job.gates.release()
+    keywords = {"prefix": [TIDEOVER], "executable": "migrate"}
+    agents = [job.start_agent(*released.command, **keywords) for _ in range(3)]
+    assert [agent.wait() for agent in agents] == [0] * 3, agents[0].stderr
+    assert_equal_files(job.read_output(), expected)
+    assert FINISH_MESSAGE not in "".join(agent.stderr for agent in agents)
+    job.check_history()
+
+
+def test_new_program_starts_with_the_files_of_a_job_with_process_images(released):
+    released.select_model("c9594b4c", "IMAGES")
+    expected = released.run_release(released.job.store_path)
+    job = released.job
+    arguments = ("--job", "new", "--restart-from", JOB_NAME, "--spares", 0, "-n", 1)
+    job.run_command("run", *arguments, "sh", "-c", f"cat {min(expected)} > copy")
+    files = read_files(job.store_path / "new" / "output")
+    assert_equal_files(files, {**expected, "copy": expected[min(expected)]})

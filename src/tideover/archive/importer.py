@@ -89,6 +89,8 @@ class CheckpointImport:
                     for file in record.open_files
                 ]
                 record = replace(record, identities=state.identities, open_files=open_files)
+                if self._is_state_only:
+                    record.changed_attributes = []
                 contents = {
                     records.STATE_NAME: image.read_value(state),
                     records.RECORD_NAME: memoryview(msgspec.msgpack.encode(record)),

@@ -11,6 +11,7 @@ import msgspec
 
 from tideover.errors import ProgramError
 from tideover.job import records
+from tideover.job.attributes import Attributes
 from tideover.job.discards import Discards
 from tideover.job.generators import encode_generators
 from tideover.job.index import index_value
@@ -34,8 +35,11 @@ class Boundaries:
         self, comm: Any, state: object, functions: dict[str, object], discards: Discards
     ) -> None:
         self.variables: Variables | str
+        self._attributes: Attributes | None = None
         try:
             self.variables = Variables(state, functions)
+            if self.variables.has_state_dicts:
+                self._attributes = Attributes(state)
         except Exception as error:  # A restore needs no variables, so the job goes on.
             self.variables = _describe_error(error)
         self.is_until_active = False
@@ -81,6 +85,8 @@ class Boundaries:
             record.changed_names = changes.names[:MAX_NAME_COUNT]
             if has_called_until and self.is_until_active:
                 record.changed_names.append("state, in the last call of until")
+            if self._attributes:
+                record.changed_attributes = self._attributes.find_changes()
             record.outside_labels = list(changes.former_entries)
             record.generators = encode_generators()
             record.open_files = describe_open_files()

@@ -14,6 +14,8 @@ from tideover.errors import ProgramError
 from tideover.filesystem.records import HOST_BIT
 from tideover.filesystem.settings import IMPORT_DIRECTORY
 from tideover.job import records
+from tideover.job.attributes import list_lost_attributes
+from tideover.job.boundaries import MAX_NAME_COUNT
 from tideover.job.discards import Discards
 from tideover.job.generators import restore_generators
 from tideover.job.open_files import FileContinuation, list_mapped_paths
@@ -88,6 +90,12 @@ class Import:
                 f"the checkpoint from --restart-from has no {min(names)} of this type and shape, "
                 "so the program's other reference to that object would be stale. Create a new "
                 "entry in a step, for example with state.setdefault"
+            )
+        if names := list_lost_attributes(state, record.changed_attributes):
+            raise ProgramError(
+                "the steps of the job of --restart-from have changed attributes that state_dict() "
+                f"and load_state_dict() do not carry over: {', '.join(names[:MAX_NAME_COUNT])}. "
+                "Save and load them there, or pass --fresh --state-only to go on without them"
             )
 
     def _read_file(self, name: str) -> bytes:

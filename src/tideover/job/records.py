@@ -1,5 +1,7 @@
 """What a rank stores for `export` and `--restart-from`, as MessagePack, and where."""
 
+from typing import NamedTuple
+
 import msgspec
 
 from tideover.state.constants import Identities
@@ -32,6 +34,19 @@ class OpenFile(msgspec.Struct):
     pending_writes: list[tuple[int | None, bytes]] = []
 
 
+class ChangedAttribute(NamedTuple):
+    """A value below an object with `state_dict()` that differs from set-up's.
+
+    Attributes:
+        path: The keys that lead to it from the state.
+        initial_key_count: How many of them existed after set-up.
+    """
+
+    path: tuple[str, ...]
+    digest: int
+    initial_key_count: int
+
+
 class RankRecord(msgspec.Struct):
     """What an import needs of a rank besides its state.
 
@@ -40,6 +55,7 @@ class RankRecord(msgspec.Struct):
         changed_names: The variables outside the state that differ from set-up's.
         outside_labels: Those of the objects that have left the state, and that a variable holds.
         obstacle: Why no import is possible.
+        changed_attributes: What the import must find after `load_state_dict()`.
     """
 
     start_time_ns: int = 0
@@ -49,6 +65,7 @@ class RankRecord(msgspec.Struct):
     changed_names: list[str] = []
     outside_labels: list[int] = []
     obstacle: str | None = None
+    changed_attributes: list[ChangedAttribute] = []
 
 
 class IndexedValue(msgspec.Struct):

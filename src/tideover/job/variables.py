@@ -32,8 +32,8 @@ from tideover.state.modules import is_program_module
 MAX_NAME_LENGTH = 120
 # The numbers and strings of a longer container get no label.
 MAX_LABELLED_ITEM_COUNT = 1000
-_ATOM_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
-_CODE_TYPES = (types.FunctionType, types.CodeType, types.ModuleType, type)
+ATOM_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
+CODE_TYPES = (types.FunctionType, types.CodeType, types.ModuleType, type)
 # Their objects change without an effect on results. Open files continue at their positions.
 _OPAQUE_PACKAGES = frozenset(
     """_abc _csv _io _thread abc asyncio concurrent ctypes _ctypes h5netcdf h5py llvmlite logging
@@ -42,7 +42,7 @@ _OPAQUE_PACKAGES = frozenset(
 _OPAQUE_MODULES = ("tideover.job.", "numcodecs.", "zarr.codecs.", "xarray.backends.")
 # The garbage collector lists all that their native objects refer to.
 _TRANSPARENT_PACKAGES = frozenset({"builtins", "collections", "functools", "itertools", "_queue"})
-_BASE_KEY = ".base"
+BASE_KEY = ".base"
 _IGNORED_NAMES = frozenset({"__builtins__", "__warningregistry__", "__slotnames__", "__loader__"})
 _IGNORED_NAMES |= {"__spec__", "__annotations__", "__dict__", "__weakref__"}
 
@@ -74,10 +74,15 @@ class Changes(NamedTuple):
 
 
 class Variables:
-    """The objects that `state`, `functions` and the program's modules reach after set-up."""
+    """The objects that `state`, `functions` and the program's modules reach after set-up.
+
+    Attributes:
+        has_state_dicts: `state` reaches an object for which `has_own_state_dict` holds.
+    """
 
     def __init__(self, state: object, functions: dict[str, object]) -> None:
         self._state, self._functions = state, functions
+        self.has_state_dicts = False
         # By id. An object that inherits a freed object's id may harmlessly inherit its label.
         self._labels: dict[int, int] = {}
         self._digests: dict[int, int] = {}
@@ -87,12 +92,13 @@ class Variables:
         for visit in self._walk():
             key, value = id(visit.value), visit.value
             self._labels[key] = visit.label
-            if type(value) not in _ATOM_TYPES and not visit.is_base:
+            if type(value) not in ATOM_TYPES and not visit.is_base:
                 self._digests[key] = _compute_digest(visit)
-                if visit.is_in_state and _is_mutable(type(value)):
+                if visit.is_in_state and is_mutable(type(value)):
                     self._entry_names[key] = visit.name
                 if has_state_dict(value) or _is_mpi_object(value):
                     self._references[key] = _create_reference(value)
+                    self.has_state_dicts |= visit.is_in_state and has_own_state_dict(value)
         self._tokens = {name: _get_token(value) for name, value in self._list_roots()}
 
     def get_labels(self) -> StateOrigins:
@@ -119,11 +125,11 @@ class Variables:
         names = [
             name for name in tokens | self._tokens if tokens.get(name) != self._tokens.get(name)
         ]
-        visits = [item for item in self._walk() if type(item.value) not in _ATOM_TYPES]
+        visits = [item for item in self._walk() if type(item.value) not in ATOM_TYPES]
         is_saved = _create_range_test(
             get_address_range(item.value)
             for item in visits
-            if item.is_in_state and _is_plain_array(item.value) and item.value.flags.forc
+            if item.is_in_state and is_plain_array(item.value) and item.value.flags.forc
         )
         is_discarded, changes = _create_range_test(discarded_ranges), Changes(names, [], {})
         for visit in visits:
@@ -134,13 +140,16 @@ class Variables:
                 if not is_carried and _compute_digest(visit) != self._digests[key]:
                     names.append(visit.name)
                 continue
-            if visit.is_in_state or visit.is_base or (_is_plain_array(value) and is_saved(value)):
+            may_be_omitted = visit.is_in_state and self.has_state_dicts and key in self._digests
+            if may_be_omitted and is_plain_array(value) and is_discarded(value):
+                changes.scratch_arrays.append(value)
+            if visit.is_in_state or visit.is_base or (is_plain_array(value) and is_saved(value)):
                 continue
             if key in self._entry_names and key in self._labels:
                 changes.former_entries[self._labels[key]] = self._entry_names[key]
             if key not in self._digests:
                 continue  # Its holder has changed.
-            if _is_plain_array(value) and is_discarded(value):
+            if is_plain_array(value) and is_discarded(value):
                 changes.scratch_arrays.append(value)
             elif _compute_digest(visit) != self._digests[key]:
                 names.append(visit.name)
@@ -167,6 +176,11 @@ class Variables:
         return _walk_objects(self._state, self._list_roots())
 
 
+def has_own_state_dict(value: object) -> bool:
+    """The adapter for Veros is excluded, because it finds its model's changed attributes itself."""
+    return has_state_dict(value) and not str(type(value).__module__).startswith("tideover.veros.")
+
+
 def compute_state_digest(state: object) -> list[int]:
     """Return a value that changes whenever `state` does, as far as the walk can see."""
     return [_compute_digest(visit) for visit in _walk_objects(state, []) if visit.is_in_state]
@@ -175,7 +189,7 @@ def compute_state_digest(state: object) -> list[int]:
 def shares_memory(state: object, array: Array) -> bool:
     """Return whether `array` may overlap an array of `state`."""
     values = (visit.value for visit in _walk_objects(state, []) if visit.is_in_state)
-    return any(_is_plain_array(value) and np.may_share_memory(value, array) for value in values)
+    return any(is_plain_array(value) and np.may_share_memory(value, array) for value in values)
 
 
 def _walk_objects(state: object, roots: Children) -> Iterator[_Visit]:
@@ -190,18 +204,18 @@ def _walk_objects(state: object, roots: Children) -> Iterator[_Visit]:
             name, label, value = pending.popleft()
             if id(value) in visited or type(value) is types.ModuleType:
                 continue
-            if pending is entries and issubclass(type(value), _CODE_TYPES):
+            if pending is entries and issubclass(type(value), CODE_TYPES):
                 others.append((name, label, value))
                 continue
             while label in labels:
                 label = _hash_name("", label)
             labels.add(label)
-            visited[id(value)], children = value, _list_children(value)
+            visited[id(value)], children = value, list_children(value)
             yield _Visit(name, label, value, children, pending is entries, pending is bases)
             for key, child in children:
                 # A closure's variable has a name of its own.
                 child_name = key if key.isidentifier() else name + key
-                queue = bases if key is _BASE_KEY else pending
+                queue = bases if key is BASE_KEY else pending
                 queue.append((child_name[:MAX_NAME_LENGTH], _hash_name(key, label), child))
 
 
@@ -215,7 +229,7 @@ def _get_window_memory(value: Any) -> Array:
     return np.frombuffer((is_window and value.tomemory()) or b"", np.uint8)
 
 
-def _is_mutable(kind: Any) -> bool:
+def is_mutable(kind: Any) -> bool:
     is_shared = kind.__module__ == "mpi4py.MPI" or issubclass(kind, enum.Enum)
     return kind.__hash__ in (None, object.__hash__) and not is_shared
 
@@ -228,13 +242,13 @@ def _list_entries(namespace: Any) -> Children:
     return [(str(key), item) for key, item in list(namespace.items()) if key not in _IGNORED_NAMES]
 
 
-def _list_children(value: Any) -> Children:
+def list_children(value: Any) -> Children:
     """Return the objects that `value` refers to, each with the suffix of its name."""
     kind = type(value)
     package = str(kind.__module__).partition(".")[0]
-    if kind in _ATOM_TYPES or package in _OPAQUE_PACKAGES or _is_opaque_type(kind):
+    if kind in ATOM_TYPES or package in _OPAQUE_PACKAGES or _is_opaque_type(kind):
         return []
-    if issubclass(kind, _CODE_TYPES):
+    if issubclass(kind, CODE_TYPES):
         return _list_definition_children(value)
     if package == "pandas":  # Reading a table fills its caches.
         blocks = vars(value)["_mgr"].blocks if kind.__name__ in ("DataFrame", "Series") else ()
@@ -264,7 +278,7 @@ def _is_opaque_type(kind: type) -> bool:
 
 def _list_definition_children(value: Any) -> Children:
     if type(value) is types.CodeType:
-        return [(f" {type(item) in _ATOM_TYPES and item!a}", item) for item in value.co_consts]
+        return [(f" {type(item) in ATOM_TYPES and item!a}", item) for item in value.co_consts]
     if type(value) is not types.FunctionType:
         is_own = issubclass(type(value), type) and is_program_module(vars(value).get("__module__"))
         return [(f".{key}", item) for key, item in _list_entries(vars(value))] if is_own else []
@@ -279,19 +293,19 @@ def _list_items(value: Any, package: str) -> Children:
     kind = type(value)
     if issubclass(kind, dict):
         children: Children = []
-        if _is_bulk(_get_sequence(value) or []):
+        if _is_bulk(get_sequence(value) or []):
             return children
         for index, (key, item) in enumerate(list(dict.items(value))):
             name = repr(key) if type(key) in (str, int) else f"#{index}"
             children += [(f"[{name}]", item), (f".keys()[{name}]", key)]
         return children
-    if (items := _get_sequence(value)) is not None:
+    if (items := get_sequence(value)) is not None:
         if _is_bulk(items):
             return []
         return [(f"[{index}]", item) for index, item in enumerate(items)]
     if issubclass(kind, np.ndarray):
         base = find_base(value)[0]
-        return [] if base is value else [(_BASE_KEY, base)]
+        return [] if base is value else [(BASE_KEY, base)]
     if kind is np.random.Generator or kind is np.random.RandomState:
         return [(".bit_generator", value._bit_generator)]
     if issubclass(kind, np.random.BitGenerator):
@@ -303,7 +317,7 @@ def _list_items(value: Any, package: str) -> Children:
     return []
 
 
-def _get_sequence(value: Any) -> list[Any] | None:
+def get_sequence(value: Any) -> list[Any] | None:
     if issubclass(type(value), dict):
         return list(itertools.chain.from_iterable(dict.items(value)))
     for base in (list, tuple, deque, set, frozenset):
@@ -315,12 +329,12 @@ def _get_sequence(value: Any) -> list[Any] | None:
 
 
 def _is_bulk(items: list[Any]) -> bool:
-    return len(items) > MAX_LABELLED_ITEM_COUNT and _ATOM_TYPES.issuperset(map(type, items))
+    return len(items) > MAX_LABELLED_ITEM_COUNT and ATOM_TYPES.issuperset(map(type, items))
 
 
 def _get_token(value: Any) -> int:
     """Equal tokens mean equal immutable values, or the same object."""
-    if type(value) in _ATOM_TYPES:
+    if type(value) in ATOM_TYPES:
         return xxhash.xxh3_64_intdigest(marshal.dumps(value, 2))
     return hash(value.tobytes()) if issubclass(type(value), np.number | np.bool_) else id(value)
 
@@ -329,11 +343,11 @@ def _compute_digest(visit: _Visit) -> int:
     """Hash an object's own content, and the identity of its children."""
     tokens = [(key, _get_token(child)) for key, child in visit.children]
     hasher = xxhash.xxh3_64(marshal.dumps(tokens, 2))
-    hasher.update(_read_content(visit.value))
+    hasher.update(read_content(visit.value))
     return hasher.intdigest()
 
 
-def _read_content(value: Any) -> Any:
+def read_content(value: Any) -> Any:
     """Return a buffer with what the children of `value` do not show."""
     kind = type(value)
     if _is_mpi_object(value):
@@ -346,10 +360,10 @@ def _read_content(value: Any) -> Any:
     if kind.__module__ == "sqlite3" and kind.__name__ == "Connection":
         with contextlib.suppress(Exception):  # It is closed.
             return b"%d" % value.total_changes
-    if (items := _get_sequence(value)) is not None:
+    if (items := get_sequence(value)) is not None:
         return marshal.dumps(items, 2) if _is_bulk(items) else b""
     if issubclass(kind, np.ndarray):
-        if not value.size or _is_mapped_file(value):
+        if not value.size or is_mapped_file(value):
             return b""
         start, end = get_address_range(value)
         return map_memory(start, end - start) if value.flags.forc else np.ndarray.tobytes(value)
@@ -376,13 +390,13 @@ def _read_content(value: Any) -> Any:
     )
 
 
-def _is_mapped_file(array: Array) -> bool:
+def is_mapped_file(array: Array) -> bool:
     """A shared mapping is part of its file, and reading a large input would take long."""
     base = find_base(array)[0]
     return type(base) is np.memmap and base.mode != "c"
 
 
-def _is_plain_array(value: Any) -> bool:
+def is_plain_array(value: Any) -> bool:
     return issubclass(type(value), np.ndarray) and value.size and not value.dtype.hasobject
 
 
