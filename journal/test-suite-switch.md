@@ -55,7 +55,8 @@ A Python rank's piece is now 24 MB, where it was the size of its state, and a C 
 
 | Old file in `faults/` | Now |
 |---|---|
-| `test_capacity`, `test_earlier_runs`, `test_invalid_peers`, `test_isolation`, `test_lossy_stop`, `test_memory_limits`, `test_phases`, `test_pieces`, `test_replica_pools`, `test_store_faults`, `test_time_at_risk`, `test_warned_holders` | The same tests |
+| `test_earlier_runs`, `test_invalid_peers`, `test_isolation`, `test_lossy_stop`, `test_memory_limits`, `test_phases`, `test_pieces`, `test_replica_pools`, `test_store_faults`, `test_time_at_risk`, `test_warned_holders` | The same tests |
+| `test_capacity` | The same. The pause's notice is sent at step 5 instead of by a trace; see below. |
 | `test_availability` | The same. A spare's whole sandbox is suspended instead of its fork server. The file server or the supervisor is killed instead of the file monitor. A repeated step takes 3 s instead of `load_state_dict`. The early notice comes at the agent's first imports, not after 0.5 s. |
 | `test_evacuation` | The first test stays. **Gone:** that small final output does not wait for an evacuation. Warned ranks are now held after `job.run` too, so they write no final output meanwhile. |
 | `test_false_faults` | A piece's download is corrupted instead of the step digests, which are gone. **Gone:** concurrent scans of imports, with the scan. |
@@ -63,6 +64,9 @@ A Python rank's piece is now 24 MB, where it was the size of its state, and a C 
 | `test_large_job` | *Size:* one node per core, at least 32, instead of eight. With 128 nodes the job came through all four faults, but copied 6 GB per checkpoint and passed the timeout of 300 s in step 122 of 250, at a load of 150. |
 | `test_node_capacity` | *Size:* C models whose images have the former states' sizes, with the same caches and disks. With the arrays at those sizes instead, the cache held five images, and two tests waited for a slow flush. |
 | `test_partial_failures` | The same. The file server is suspended instead of the file monitor. |
+
+**Open:** a trace's clock starts at the first `RecoveryFinished`, which followed step 0 and now precedes the program's start. On a busy machine a fault
+at 0.5 s therefore hits Python's imports instead of a step. At a load of 300 that paused a job in step 0, where a test expected a later step.
 
 ## End-to-end tests
 
@@ -94,6 +98,12 @@ A Python rank's piece is now 24 MB, where it was the size of its state, and a C 
 | `output/test_publication_races` | `faults/test_publication.py`. *Size:* one test has a C model, with four times the output and the rate. |
 | `output/test_file_systems` | `faults/test_node_files.py`. **Gone:** a short read of an output file, which no node reads from a disk any more. |
 | The rest of `output/`, `rank/`, `hidden_state/` | The corpus, `filesystem/` and `file_storage/` |
+
+## Cost
+
+With 10 workers at a load of 60 to 160, `faults/` took 95 minutes of one worker, `end_to_end/` 31 and the corpus's part 21. Most of it is
+the copying of images of 24 MB every 300 ms. The last steps of a workload slow down severalfold under such a load, so their bound is 600 s.
+One run left 33 GB of stores and filled the disk; now only a failed test keeps its files.
 
 ## The known issues of `abdf0b4d`
 

@@ -75,8 +75,9 @@ def test_ranks_are_packed_onto_a_survivor_and_moved_back(job):
 def test_without_packing_the_job_pauses_and_flushes(job):
     """The paused job survives the loss of every node without a repeated step."""
     options = (LONG_TIMEOUT, "--spares=0", "--pack-delay=never", "--store-interval=1h")
-    events = [{"kind": "reclaim", "notice_s": 3, "kill_after_s": FOREVER_SECONDS, "time_s": 0.5}]
-    job.start_workload(*options, events=events, boot_delays_s=[FOREVER_SECONDS])
+    job.start_workload(*options, "--notice=3s", boot_delays_s=[FOREVER_SECONDS])
+    node = job.wait_for_step(5).nodes[2]
+    os.kill(node.pid, signal.SIGTERM)
     status = job.wait_for_status(
         lambda status: status.state == "paused" and status.store_step == status.step > 1
     )
