@@ -71,3 +71,16 @@ A JAX program with compilations between its steps equalled `mpiexec` through a r
 
 **Chosen:** the MPI client defines `getrusage`, `times`, `clock` and `clock_gettime`. Each thread adds cached offsets, and passes their cookie in an unused argument.
 The filter permits only the present sandbox's cookie, so stale offsets cost one stop, and any other caller is corrected as before.
+
+ROMS's `upwelling` (2 ranks, 144 time steps), the whole command in CPU seconds, alternately, at a load of about 200:
+
+| Takeover after 1 s, with stops | The same, with the client's functions | No fault |
+|---|---|---|
+| 71, 79, 80 | 30, 30, 31 | 30, 31, 29 |
+
+`fstat`, and `getrusage` from Python, still take about 80 microseconds after a restore, against 1.
+
+## Change times
+
+An independent tester (a language model) found a false stop: uv links files from its cache, so creating any environment changed the ctime of the job's.
+An unhashed file with several links is now compared by size and modification time only, like a copy.

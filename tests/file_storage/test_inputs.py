@@ -233,3 +233,14 @@ async def test_unread_part_of_a_large_input_gets_a_digest(job, large_input, monk
     assert "has other bytes" in await job.expect_failure(read)
     replace_with_copy(large_input, 0)
     assert await group.host.read(bytes(large_input), 0, 10) == LARGE_DATA[:10]
+
+
+async def test_new_and_removed_hard_links_are_no_change(job, large_input):
+    os.link(large_input, job.directory / "cached")
+    group = await job.start()
+    ctime_ns = large_input.stat().st_ctime_ns
+    while large_input.stat().st_ctime_ns == ctime_ns:
+        os.link(large_input, job.directory / "other")
+        os.unlink(job.directory / "other")
+    os.unlink(job.directory / "cached")
+    assert await group.host.read(bytes(large_input), 0, 10) == LARGE_DATA[:10]

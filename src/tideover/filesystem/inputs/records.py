@@ -36,6 +36,7 @@ class InputEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     inbox_digests: tuple[bytes, ...] = ()
     link_paths: tuple[bytes, ...] = ()
     extended_attributes: ExtendedAttributes = ()
+    link_count: int = 1
 
 
 class InputDirectory(msgspec.Struct, array_like=True):

@@ -140,6 +140,7 @@ def _read_entry(path: bytes) -> InputEntry:
         status.st_ctime_ns,
         _compute_identity(status),
         extended_attributes=read_extended_attributes(path),
+        link_count=status.st_nlink,
     )
 
 
@@ -167,6 +168,8 @@ def _describe_change(entry: InputEntry, status: os.stat_result) -> str | None:
             "has another modification time on this node (if its bytes are unchanged, set it with "
             f"`touch -d @{seconds}.{nanoseconds:09d}` on a copy that replaces it)"
         )
+    if max(entry.link_count, status.st_nlink) > 1:
+        return None  # uv and conda change the ctime whenever they link a file into an environment.
     if _compute_identity(status) == entry.identity and status.st_ctime_ns != entry.ctime_ns:
         return (
             "has another change time (if its bytes are unchanged, replace it with a copy from "
