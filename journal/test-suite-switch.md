@@ -55,9 +55,10 @@ A Python rank's piece is now 24 MB, where it was the size of its state, and a C 
 
 | Old file in `faults/` | Now |
 |---|---|
-| `test_earlier_runs`, `test_invalid_peers`, `test_isolation`, `test_lossy_stop`, `test_memory_limits`, `test_phases`, `test_pieces`, `test_replica_pools`, `test_store_faults`, `test_time_at_risk`, `test_warned_holders` | The same tests |
+| `test_earlier_runs`, `test_isolation`, `test_lossy_stop`, `test_memory_limits`, `test_phases`, `test_pieces`, `test_replica_pools`, `test_store_faults`, `test_time_at_risk`, `test_warned_holders` | The same tests |
 | `test_capacity` | The same. The pause's notice is sent at step 5 instead of by a trace; see below. |
 | `test_availability` | The same. A spare's whole sandbox is suspended instead of its fork server. The file server or the supervisor is killed instead of the file monitor. A repeated step takes 3 s instead of `load_state_dict`. The early notice comes at the agent's first imports, not after 0.5 s. |
+| `test_invalid_peers` | The same. A second request for unknown pieces replaces that for a manifest, which is no request any more. |
 | `test_evacuation` | The first test stays. **Gone:** that small final output does not wait for an evacuation. Warned ranks are now held after `job.run` too, so they write no final output meanwhile. |
 | `test_false_faults` | A piece's download is corrupted instead of the step digests, which are gone. **Gone:** concurrent scans of imports, with the scan. |
 | `test_job_end` | An exception replaces the divergence, which nothing detects any more. *Size:* flushes at 8 MB/s instead of 1, for the same duration. |

@@ -27,7 +27,7 @@ INVALID_FRAMES = [
 ]
 UNANSWERABLE_REQUESTS = [
     requests.PiecesRequest(("unknown", 99), -1),
-    requests.ManifestRequest(1 << 40),
+    requests.PiecesRequest(("unknown", 0), 1 << 40),
 ]
 
 
