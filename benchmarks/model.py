@@ -88,7 +88,8 @@ def run_under_tideover(options, root):
         run_options = ["--checkpoint-interval", f"{options.faults / 2}s"]
         events = [
             {"time_s": options.faults, "kind": "reclaim", "selector": "rank_zero"},
-            {"time_s": 2 * options.faults, "kind": "kill", "is_silent": False},
+            {"time_s": 2 * options.faults, "kind": "kill", "is_silent": False}
+            | {"trigger": "commit", "trigger_delay_s": options.faults / 4},
         ]
     elif options.restore:
         run_options = ["--spares", 0, "--boot-delay", "0s"]
@@ -136,8 +137,8 @@ def print_differences(options, reference, run):
     equal, different, missing = filecmp.cmpfiles(expected, actual, sorted(names), shallow=False)
     recoveries = [entry for entry in run.events if isinstance(entry, history.RecoveryFinished)]
     print(
-        f"{len(run.list_times(history.TakeoverFinished))} takeovers, rollbacks to steps "
-        f"{[entry.step for entry in recoveries if entry.kind == 'rollback']}; "
+        f"{len(run.list_times(history.TakeoverFinished))} takeovers, recoveries "
+        f"{[(entry.kind, entry.step) for entry in recoveries]}; "
         f"{len(equal)} equal files; different: {list(map(str, different))}; "
         f"on one side only: {list(map(str, missing))}"
     )
