@@ -5,6 +5,7 @@ import struct
 import msgspec
 from typer.testing import CliRunner
 
+from tideover.archive.released.manifest import SECTION_HEADER, SECTION_MAGIC, Manifest
 from tideover.archive.released.piece import PieceHeader, PieceLabel
 from tideover.cli.main import app
 from tideover.protocol.records import Commit, JobDescription, Record
@@ -28,9 +29,13 @@ def create_job(store, group_count, group_size=1, job_id="source-id"):
 
 def encode_piece(label, step, state):
     data = bytes(encode_state(state).pack())
-    header = msgspec.msgpack.encode(PieceHeader(label, step, b"", b"", 0, len(data), None))
+    manifest, index = map(msgspec.msgpack.encode, (Manifest(), []))
+    output = SECTION_HEADER.pack(SECTION_MAGIC, len(manifest), len(index)) + manifest + index
+    header = PieceHeader(label, step, b"", b"", len(output), len(data), None)
+    header = msgspec.msgpack.encode(header)
     suffix = struct.pack("<8sQ", b"TDPIECE\x01", len(header))
-    return memoryview(data + bytes(-len(data) % 64) + header + suffix)
+    sections = b"".join(item + bytes(-len(item) % 64) for item in (data, output))
+    return memoryview(sections + header + suffix)
 
 
 def commit_states(store, step, states, level="store", keep=None):

@@ -9,13 +9,16 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from tests.archive.support import create_job, run_command
+from tests.archive.support import commit_states, create_job, run_command
+from tests.harness import gated_jobs as gated
 from tests.harness.commands import read_files
 from tests.harness.driver import JobDriver
 from tideover.agent.startup.registration import register_job
 from tideover.agent.startup.restart import import_origin
 from tideover.agent.store_access import StoreAccess
 from tideover.archive.files import CheckpointFiles
+from tideover.archive.importer import CheckpointImport
+from tideover.archive.migration.importer import ReleasedImport
 from tideover.archive.reader import CheckpointReader, StoredJob
 from tideover.cli.cluster_settings import create_cluster_settings
 from tideover.cli.options import JobOptions
@@ -142,6 +145,59 @@ def test_interruption_ends_the_import_before_its_record(monkeypatch):
             settings.node, store, log.read_job(), lease_seconds=0, check_interruption=interrupt
         )
     assert log.read(1) is None
+
+
+def call_before_first_copy(monkeypatch, import_class, function):
+    """Return a list that receives one item for each attempt to copy a checkpoint."""
+    copy_checkpoint, attempts = import_class.copy_checkpoint, []
+
+    def call_and_copy(self, *arguments):
+        attempts.append(self)
+        if len(attempts) == 1:
+            function()
+        return copy_checkpoint(self, *arguments)
+
+    monkeypatch.setattr(import_class, "copy_checkpoint", call_and_copy)
+    return attempts
+
+
+def test_running_source_retires_the_checkpoint_during_the_import(job, monkeypatch, store_path):
+    gated.start_gated(job, 1, 1, "--spares", 0, *gated.RARE_CHECKPOINTS, *gated.GATED_STENCIL)
+    (store_path / "running").symlink_to(job.store_path / "job")
+    monkeypatch.setenv("HOME", str(job.root / "home"))
+    job.wait_for_step(3)
+    source = StoredJob("store", "running", None)
+
+    def save_boundary():
+        job.run_command("checkpoint")
+        return source.list_existing_commits()
+
+    def retire_checkpoints():
+        retired_step = source.list_existing_commits()[0].step
+        job.wait_until(
+            lambda: min((item.step for item in save_boundary()), default=0) > retired_step,
+            "the deletion of the checkpoint",
+        )
+
+    step = job.wait_until(save_boundary, "a checkpoint at a boundary")[0].step
+    attempts = call_before_first_copy(monkeypatch, CheckpointImport, retire_checkpoints)
+    _, tail = prepare_job(create_settings(restart_from="running", nodes=1))
+    assert len(attempts) == 2
+    assert step < tail.newest_commit.step == source.list_existing_commits()[0].step
+
+
+def test_released_source_retires_the_checkpoint_during_the_import(monkeypatch):
+    source = open_store("store", "running", create=True)
+    create_job(source, RANK_COUNT)
+    commit_states(source, 10, [{"step": 10}] * RANK_COUNT)
+
+    def retire_checkpoint():
+        for step in (20, 30):
+            commit_states(source, step, [{"step": step}] * RANK_COUNT)
+
+    call_before_first_copy(monkeypatch, ReleasedImport, retire_checkpoint)
+    _, tail = prepare_job(create_settings(restart_from="running", is_state_only=True))
+    assert tail.newest_commit.step == 30
 
 
 def test_chosen_checkpoint_is_part_of_the_origin():

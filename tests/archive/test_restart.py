@@ -233,12 +233,29 @@ def test_attribute_that_state_dict_omits_needs_state_only(job):
     assert launcher.returncode == 0 and "end 15.0 1.0" in launcher.stdout
 
 
+def fail_import_in_first_step(job, *options):
+    """Leave a job without a checkpoint of its own, however long its set-up takes."""
+    (directory := job.root / "site").mkdir()
+    (directory / "sitecustomize.py").write_text(
+        "import sys\n"
+        "if 'tideover.launcher.fork_server' in sys.orig_argv:\n"
+        "    from tideover.protocol.coordinator import cut_schedule\n"
+        "    cut_schedule.FIRST_CUT_SECONDS = float('inf')\n"
+        f"    open({str(directory / 'applied')!r}, 'w').close()\n"
+    )
+    options = (*IMPORT, *gated.RARE_CHECKPOINTS, *options)
+    launcher = job.start_model(*options, PYTHONPATH=str(directory))
+    assert launcher.wait() == 1 and "failed in step 5" in launcher.stderr
+    assert (directory / "applied").exists()
+
+
 def test_logs_show_the_lines_of_the_corrected_program(job):
     job.write_program(step_count=5)
     run_job(job, "source", *OPTIONS, "--nodes", 1, "model.py", 0)
-    for step, exit_code in (('print("wrong"); assert step < 5', 1), ('print("right", step)', 0)):
-        job.write_program(step=step, step_count=8)
-        assert run_model(job, *IMPORT, "--nodes", 1).returncode == exit_code, job.launcher.stderr
+    job.write_program(step='print("wrong", flush=True); assert step != 5', step_count=8)
+    fail_import_in_first_step(job, "--nodes", 1)
+    job.write_program(step='print("right", step)', step_count=8)
+    assert run_model(job, *IMPORT, "--nodes", 1).returncode == 0, job.launcher.stderr
     text = job.run_command("logs", "--rank", 0)
     lines = [line for line in text.splitlines() if line.startswith("[rank 0] right")]
     assert lines == [f"[rank 0] right {step}" for step in (5, 6, 7)]
@@ -250,7 +267,7 @@ def test_import_of_a_replaced_source_is_refused(job):
     job.write_program(step='state["u"] += 1', step_count=5)
     run_job(job, "source", *OPTIONS, "model.py", 0)
     job.write_program(step="assert step != 5", step_count=10)
-    assert run_model(job, *IMPORT).returncode == 1
+    fail_import_in_first_step(job)
     job.write_program(step_count=5)
     run_job(job, "source", *OPTIONS, "--fresh", "model.py", 0)
     job.write_program(step_count=10)

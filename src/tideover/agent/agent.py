@@ -78,7 +78,7 @@ class Agent:
         store: Store,
         supervisor: socket.socket | None,
     ) -> None:
-        self._settings, self._job = settings, job
+        self._settings = settings
         self._loop = asyncio.get_running_loop()
         self._outcome: asyncio.Future[Outcome | None] = self._loop.create_future()
         self._is_poll_scheduled = False
@@ -114,7 +114,6 @@ class Agent:
             save_events=lambda: self._reporter.save_events(context),
             outbound=TokenBucket(settings.link_bytes_per_second),
             inbound=TokenBucket(settings.link_bytes_per_second),
-            get_committed_id=lambda: self._node.agent.directive.committed_id,
         )
         self._resources = NodeResources(context)
         self._is_supervised = supervisor is not None

@@ -37,7 +37,6 @@ class NodeContext:
         record: Adds an entry to the event log.
         save_events: Returns when the entries so far would outlast the loss of this node.
         outbound: The cap on the node's link for bytes sent; `inbound` for bytes received.
-        get_committed_id: Returns the newest recorded checkpoint that this node knows of.
         received_bytes: About how many bytes of pieces have arrived from peers.
         store_rejection: Why the store refuses this node's requests, until one of them succeeds.
         store_failure_counts: The failures in a row of each store request that is under way.
@@ -55,7 +54,6 @@ class NodeContext:
     save_events: Callable[[], Awaitable[None]]
     outbound: TokenBucket
     inbound: TokenBucket
-    get_committed_id: Callable[[], str | None] = lambda: None
     received_bytes: int = field(default=0, init=False)
     store_failure_counts: dict[object, int] = field(default_factory=dict, init=False)
     store_rejection: str = field(default="", init=False)

@@ -16,7 +16,7 @@ from tideover.image.records import Image, decode_image
 from tideover.mpi.hosting.saved_format import SavedGroup, decode_group
 from tideover.protocol.records import EXECUTABLE_KEY, Commit, EarlierCommit, JobDescription
 from tideover.store.base import RejectedRequestError, Store
-from tideover.store.checkpoints import CheckpointStore, PieceEntry, compute_bundle_digest
+from tideover.store.checkpoints import CheckpointStore, PieceEntry
 from tideover.store.commit_log import CommitLog
 from tideover.store.directory import MissingRootError
 from tideover.store.location import open_store
@@ -126,10 +126,10 @@ class StoredJob:
         """Call `read`. Without `step`, repeat it if the job deletes the checkpoint meanwhile."""
         for _ in range(MAX_ATTEMPT_COUNT - 1 if step is None else 0):
             try:
-                return read(self.open_checkpoint())
+                return self.open_checkpoint().call_reader(read)
             except RetiredCheckpointError:
                 continue
-        return read(self.open_checkpoint(step))
+        return self.open_checkpoint(step).call_reader(read)
 
 
 class CheckpointReader:
@@ -153,6 +153,15 @@ class CheckpointReader:
             self.has_state = EXECUTABLE_KEY not in identity
         else:
             self.has_state = commit.stage in ("steps", "return")
+
+    def call_reader(self, read: "Callable[[CheckpointReader], Result]") -> Result:
+        """Return `read(self)`. Chunks and released pieces vanish with a retired checkpoint too."""
+        try:
+            return read(self)
+        except CorruptDataError as error:
+            if isinstance(explained := self._explain_error(error), RetiredCheckpointError):
+                raise explained from error
+            raise
 
     def list_ranks(self, group: int) -> range:
         """Return the ranks of `group`."""
@@ -218,16 +227,8 @@ class CheckpointReader:
 
     def _read_entries(self, group: int) -> list[PieceEntry]:
         """Return the pieces' sizes and digests, verified against the commit record."""
-        key = (self.commit.checkpoint_id, group)
-
-        def verify_entries(entries: list[PieceEntry]) -> None:
-            if compute_bundle_digest(key, entries) != self.commit.digests[group]:
-                raise CorruptDataError(
-                    f"the index of group {group} does not match the commit record's digest"
-                )
-
         try:
-            return self._checkpoints.read_index(key, verify_entries)
+            return self._checkpoints.read_committed_index(self.commit, group)
         except CorruptDataError as error:
             raise self._explain_error(error) from error
 

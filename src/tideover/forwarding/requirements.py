@@ -10,6 +10,7 @@ from elftools.elf.elffile import ELFFile
 from elftools.elf.sections import SymbolTableSection
 
 from tideover.forwarding.format import ANY_SIZE, FileReference, ImageRefusedError, ProcessImage
+from tideover.support import procfs
 from tideover.support.address_space import RUNTIME_ADDRESSES, get_first_runtime_descriptor
 from tideover.support.comparison import compute_file_digest
 
@@ -18,8 +19,7 @@ _LOADER_LIBRARY = re.compile(rb"lib(c|dl)(-[\d.]+)?\.so[.\d]*")
 
 def check_node(image: ProcessImage) -> None:
     """Raise `ImageRefusedError` unless this node can continue `image`."""
-    flags = re.findall(r"^flags\s*:(.*)", Path("/proc/cpuinfo").read_text(), re.MULTILINE)[0]
-    if missing := set(image.instruction_sets).difference(flags.split()):
+    if missing := set(image.instruction_sets).difference(procfs.read_cpu_flags()):
         raise ImageRefusedError(f"this node's CPU lacks {', '.join(sorted(missing))}")
     limit, node_limit = image.kernel_state.stack_limit, resource.getrlimit(resource.RLIMIT_STACK)[1]
     if limit % 2**64 > node_limit % 2**64:  # No limit is -1.

@@ -10,15 +10,15 @@ import msgspec
 import numpy as np
 
 # numba/_random.c: `rnd_state_t` without its last field, `is_initialized`.
-_NUMBA_STATE_BYTES = 2512
+NUMBA_STATE_BYTES = 2512
 _NUMBA_GETTERS = ("get_np_random_state", "get_py_random_state", "get_internal_random_state")
-_NUMBA_HELPERS = "numba._helperlib"
+NUMBA_HELPERS = "numba._helperlib"
 
 
 def encode_generators() -> bytes:
     """Return their states as JSON, since some have 128-bit integers."""
-    addresses = _list_numba_addresses() if _NUMBA_HELPERS in sys.modules else []
-    numba_states = [ctypes.string_at(address, _NUMBA_STATE_BYTES).hex() for address in addresses]
+    addresses = list_numba_addresses() if NUMBA_HELPERS in sys.modules else []
+    numba_states = [ctypes.string_at(address, NUMBA_STATE_BYTES).hex() for address in addresses]
     states = np.random.get_state(legacy=False), random.getstate(), numba_states
     return msgspec.json.encode(states, enc_hook=np.ndarray.tolist)
 
@@ -28,12 +28,12 @@ def restore_generators(data: bytes) -> None:
     numpy_state, (version, words, next_gaussian), numba_states = msgspec.json.decode(data)
     np.random.set_state(numpy_state)
     random.setstate((version, tuple(words), next_gaussian))
-    for address, text in zip(numba_states and _list_numba_addresses(), numba_states, strict=True):
-        ctypes.memmove(address, bytes.fromhex(text), _NUMBA_STATE_BYTES)
+    for address, text in zip(numba_states and list_numba_addresses(), numba_states, strict=True):
+        ctypes.memmove(address, bytes.fromhex(text), NUMBA_STATE_BYTES)
 
 
-def _list_numba_addresses() -> list[int]:
-    """A getter seeds an unused generator from the system, as its first use would."""
-    helpers: Any = importlib.import_module(_NUMBA_HELPERS)
+def list_numba_addresses() -> list[int]:
+    """Return this thread's states. An unused one is seeded from `os.urandom`, as by a draw."""
+    helpers: Any = importlib.import_module(NUMBA_HELPERS)
     getter_type = ctypes.PYFUNCTYPE(ctypes.c_void_p)
     return [getter_type(helpers.c_helpers[name])() for name in _NUMBA_GETTERS]

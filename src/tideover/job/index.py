@@ -14,6 +14,7 @@ from tideover.job.records import IndexedValue
 from tideover.state.codec import EncodedState, StateOrigins, encode_state
 from tideover.state.encoder import ActiveValueError
 from tideover.state.memory import compute_reach, get_address, pack_block
+from tideover.support import procfs
 
 _COMPARED_BYTES = 1 << 18
 
@@ -83,16 +84,13 @@ def _create_memory_test() -> Callable[[int, int], bool]:
     """Return a function that tells whether a range of addresses is private and has no file."""
     starts: list[int] = []
     ends: list[int] = []
-    with open("/proc/self/maps", "rb") as mappings:
-        for line in mappings:
-            addresses, permissions, _, _, inode = line.split()[:5]
-            if permissions.endswith(b"p") and inode == b"0":
-                start, end = (int(item, 16) for item in addresses.split(b"-"))
-                if ends and ends[-1] == start:
-                    ends[-1] = end
-                else:
-                    starts.append(start)
-                    ends.append(end)
+    for mapping in procfs.read_mappings("self"):
+        if mapping.permissions.endswith("p") and not mapping.inode:
+            if ends and ends[-1] == mapping.start:
+                ends[-1] = mapping.end
+            else:
+                starts.append(mapping.start)
+                ends.append(mapping.end)
 
     def is_anonymous(start: int, end: int) -> bool:
         index = bisect.bisect_right(starts, start)

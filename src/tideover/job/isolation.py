@@ -17,6 +17,7 @@ from typing import Any
 
 from tideover.errors import ProgramError
 from tideover.job.steps import load_library
+from tideover.support import procfs
 
 # The copy lacks the other threads, so it can wait forever for one of their locks.
 TIMEOUT_SECONDS = 50.0
@@ -102,7 +103,7 @@ def _serve_copy(function: Callable[[], bytes], descriptor: int) -> None:
 
 
 def _detach_descriptors(kept_descriptors: set[int]) -> None:
-    for descriptor in set(map(int, os.listdir("/proc/self/fd"))) - kept_descriptors:
+    for descriptor in set(procfs.list_descriptors("self")) - kept_descriptors:
         with contextlib.suppress(OSError):  # That of the listing is closed.
             flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
             is_file = stat.S_ISREG(os.fstat(descriptor).st_mode)

@@ -1,7 +1,6 @@
 """The positions and buffers of a rank's open files, which an import continues."""
 
 import contextlib
-import ctypes
 import fcntl
 import gc
 import io
@@ -16,7 +15,8 @@ from tideover.errors import ProgramError
 from tideover.filesystem.records import is_private
 from tideover.job.isolation import run_in_copy
 from tideover.job.records import OpenFile
-from tideover.support.libc import create_memory_file
+from tideover.support import procfs
+from tideover.support.libc import create_memory_file, flush_streams
 
 # A library reads these at offsets of its own, and keeps their structure in its memory.
 _STRUCTURED_SIGNATURES = (b"\x89HDF", b"CDF\x01", b"CDF\x02", b"CDF\x05")
@@ -40,7 +40,7 @@ def list_descriptors() -> list[Descriptor]:
     """Return those of the named files of the shared directories."""
     device = os.stat("/").st_dev
     descriptors = []
-    for number in sorted(map(int, os.listdir("/proc/self/fd"))):
+    for number in procfs.list_descriptors("self"):
         with contextlib.suppress(OSError):  # That of the listing is closed.
             path = os.readlink(b"/proc/self/fd/%d" % number)
             status = os.fstat(number)
@@ -62,9 +62,7 @@ def describe_open_files() -> list[OpenFile]:
 
 def list_mapped_paths() -> set[bytes]:
     """Return the files of this process's shared mappings."""
-    with open("/proc/self/maps", "rb") as mappings:
-        rows = [line.rstrip(b"\n").split(maxsplit=5) for line in mappings]
-    return {row[-1] for row in rows if row[1].endswith(b"s")}
+    return {item.name for item in procfs.read_mappings("self") if item.permissions.endswith("s")}
 
 
 def list_native_outputs(files: list[OpenFile]) -> list[str]:
@@ -106,7 +104,7 @@ def flush_files() -> None:
     for stream in _find_file_objects().values():
         with contextlib.suppress(OSError):
             stream.flush()
-    ctypes.CDLL(None).fflush(None)
+    flush_streams()
 
 
 def _get_raw_file(file: Any) -> Any:
@@ -121,7 +119,7 @@ def _drain_files(descriptors: list[Descriptor]) -> list[OpenFile]:
         if item.is_writable and (item.number not in objects or item.flags & os.O_WRONLY):
             os.dup2(create_memory_file("pending"), item.number)
             os.lseek(item.number, item.offset, os.SEEK_SET)
-    ctypes.CDLL(None).fflush(None)
+    flush_streams()
     for item in descriptors:
         file = OpenFile(item.path, item.is_writable, item.offset, item.number in objects)
         with contextlib.suppress(OSError):
@@ -179,7 +177,7 @@ class FileContinuation:
         for item in descriptors:
             if item.is_writable and item.number in self._objects:
                 self._objects[item.number].flush()
-        ctypes.CDLL(None).fflush(None)
+        flush_streams()
         unmatched, remaining = _omit_structured_files(descriptors), list(saved_files)
         self._pairs: list[tuple[Descriptor, OpenFile]] = []
         # A name may have the time of the start.

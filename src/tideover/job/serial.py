@@ -3,6 +3,7 @@
 The process loads tideover's client, and a child serves it as a supervisor would.
 """
 
+import contextlib
 import ctypes
 import os
 import select
@@ -13,7 +14,7 @@ import tempfile
 from pathlib import Path
 
 from tideover.mpi.interface.build import build_libraries
-from tideover.support.libc import create_memory_file, open_process_descriptor
+from tideover.support.libc import Call, call_kernel, create_memory_file, open_process_descriptor
 
 _PR_SET_PTRACER = 0x59616D61
 
@@ -31,7 +32,8 @@ def load_serial_library() -> None:
     reply = subprocess.run(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, check=True)
     server_pid, socket_path = reply.stdout.decode().split(maxsplit=1)
     # With Yama, only an ancestor could otherwise read this process's memory.
-    ctypes.CDLL(None).prctl(*map(ctypes.c_ulong, (_PR_SET_PTRACER, int(server_pid), 0, 0, 0)))
+    with contextlib.suppress(OSError):  # The kernel has no Yama.
+        call_kernel(Call.PRCTL, _PR_SET_PTRACER, int(server_pid))
     variables = {"TIDEOVER_MPI_SOCKET": socket_path, "TIDEOVER_MPI_RANK": "0"}
     os.environ.update(variables)
     ctypes.CDLL(str(build_libraries() / "mpich.so"), os.RTLD_GLOBAL)

@@ -14,13 +14,13 @@ import socket
 import threading
 import time
 from collections.abc import Iterator
-from pathlib import Path
 
 from tideover.errors import ConfigurationError, TideoverError
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
 from tideover.store.location import is_directory_location, read_service_endpoint
 from tideover.store.slots import get_slot_key, read_last_slot
+from tideover.support import procfs
 from tideover.support.ticks import get_tick_delay
 
 RENEWAL_SECONDS = 2.0
@@ -132,7 +132,7 @@ def lock_job(store_location: str, job_name: str) -> Iterator[JobLock]:
             if error.errno != errno.EADDRINUSE:
                 raise
             raise running_error from None
-        boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+        boot_id = procfs.read_boot_id().decode().strip()
         lock = JobLock(f"{boot_id} {os.readlink('/proc/self/ns/net')} {key} ", running_error)
         try:
             yield lock

@@ -43,10 +43,6 @@ class MpiStatus(Struct, frozen=True):
     unfinalized_ranks: tuple[int, ...]
     reason: str | None = None
 
-    @property
-    def is_savable(self) -> bool:
-        return self.reason is None
-
 
 class MpiHost(Protocol):
     """The supervisor. All ranks are world ranks, and only `handle_events` calls these methods."""

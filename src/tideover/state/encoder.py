@@ -125,7 +125,6 @@ class StateEncoder:
         self._dtype_indexes: dict[int, tuple[int, object]] = {}
         self._layouts: dict[tuple[int, tuple[int, ...], tuple[int, ...]], _Layout] = {}
         self._viewed_bytearrays: dict[int, list[Any]] = {}
-
         self._object_arrays: dict[int, list[Array]] = {}
 
         self._root = self._encode_value(state, origins.record_count)

@@ -9,6 +9,7 @@ import xxhash
 
 from tideover.errors import CorruptDataError, StoreError
 from tideover.protocol.identifiers import BundleKey, Epoch, parse_epoch
+from tideover.protocol.records import Commit
 from tideover.store.base import Bytes, Store
 from tideover.store.digests import (
     PART_BYTES,
@@ -77,6 +78,18 @@ class CheckpointStore:
     def delete_probe(self, key: BundleKey) -> None:
         """Invert `write_probe`. One that an upload leaves is deleted with its checkpoint."""
         self._store.delete(self._get_probe_key(key))
+
+    def read_committed_index(self, commit: Commit, group: int) -> list[PieceEntry]:
+        """Like `read_index`, and verify the pieces against `commit`."""
+        key = (commit.checkpoint_id, group)
+
+        def verify_entries(entries: list[PieceEntry]) -> None:
+            if compute_bundle_digest(key, entries) != commit.digests[group]:
+                raise CorruptDataError(
+                    f"the index of group {group} does not match the commit record's digest"
+                )
+
+        return self.read_index(key, verify_entries)
 
     def read_index(
         self, key: BundleKey, verify_entries: Callable[[list[PieceEntry]], None] | None = None

@@ -19,6 +19,7 @@ __all__ = [
     "call_kernel",
     "copy_descriptor",
     "create_memory_file",
+    "flush_streams",
     "get_address",
     "open_process_descriptor",
     "open_signal_descriptor",
@@ -61,6 +62,11 @@ def call_kernel(number: int, *arguments: Any) -> int:
         error_number = ctypes.get_errno()
         raise OSError(error_number, f"{Call(number).name.lower()}: {os.strerror(error_number)}")
     return result
+
+
+def flush_streams() -> None:
+    """Write the buffers of the C library's streams."""
+    _libc.fflush(None)
 
 
 def get_address(buffer: Any) -> int:

@@ -1,9 +1,11 @@
 """Reads /proc. The formats are those of proc(5). A process that has ended raises `OSError`."""
 
 import contextlib
+import functools
 import os
 import re
 from dataclasses import dataclass
+from typing import Literal
 
 _MAPPING_LINE = re.compile(
     rb"^([0-9a-f]+)-([0-9a-f]+) (\S{4}) ([0-9a-f]+) ([0-9a-f]+):([0-9a-f]+) (\d+) *(.*)$",
@@ -48,7 +50,7 @@ def write_file(path: str, text: str) -> None:
         os.close(descriptor)
 
 
-def read_mappings(pid: int, has_flags: bool = False) -> list[Mapping]:
+def read_mappings(pid: int | Literal["self"], has_flags: bool = False) -> list[Mapping]:
     """Return the mappings in address order. `has_flags` makes the kernel walk the page tables."""
     text = read_file(f"/proc/{pid}/{'smaps' if has_flags else 'maps'}")
     details = iter(_DETAIL_LINES.findall(text))
@@ -81,6 +83,18 @@ def find_vdso(pid: int) -> range:
     return range(0)
 
 
+def read_cpu_flags() -> set[str]:
+    """Return the x86 feature flags that the kernel reports; none on another architecture."""
+    match = re.search(rb"^flags\s*:(.*)", read_file("/proc/cpuinfo"), re.MULTILINE)
+    return set(match[1].decode().split()) if match else set()
+
+
+@functools.cache
+def read_boot_id() -> bytes:
+    """Return the line that identifies this boot of the machine."""
+    return read_file("/proc/sys/kernel/random/boot_id")
+
+
 def list_mount_points() -> list[bytes]:
     """Return the mount points below this process's root directory."""
     paths = (line.split(b" ")[4] for line in read_file("/proc/self/mountinfo").splitlines())
@@ -109,7 +123,7 @@ def read_descriptor_info(pid: int, descriptor: int) -> dict[str, str]:
     return _parse_entries(read_file(f"/proc/{pid}/fdinfo/{descriptor}"))
 
 
-def list_descriptors(pid: int) -> list[int]:
+def list_descriptors(pid: int | Literal["self"]) -> list[int]:
     return sorted(map(int, os.listdir(f"/proc/{pid}/fd")))
 
 

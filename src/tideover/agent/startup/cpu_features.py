@@ -20,9 +20,9 @@ from tideover.agent.startup.rank_environment import (
     NUMPY_CORE_MODULE,
     THREAD_COUNT_VARIABLES,
     get_rank_environment,
-    read_cpu_flags,
 )
 from tideover.errors import ConfigurationError
+from tideover.support.procfs import read_cpu_flags
 
 LEVEL_KEY = "--cpu-level"
 INSTRUCTION_SET_KEY = "CPU type and instruction sets"

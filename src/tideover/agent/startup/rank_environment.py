@@ -3,11 +3,10 @@
 import importlib
 import os
 import platform
-import re
 from dataclasses import dataclass
-from pathlib import Path
 
 from tideover.errors import ConfigurationError
+from tideover.support.procfs import read_cpu_flags
 
 THREAD_COUNT_VARIABLES = (
     "OMP_NUM_THREADS",
@@ -131,9 +130,3 @@ def _list_missing_flags(cpu_level: str) -> list[str]:
         for flag in level.added_cpu_flags.split()
         if flag not in present_flags
     ]
-
-
-def read_cpu_flags() -> set[str]:
-    """Return the x86 feature flags that the kernel reports; none on another architecture."""
-    match = re.search(r"^flags\s*:(.*)", Path("/proc/cpuinfo").read_text(), re.MULTILINE)
-    return set(match[1].split()) if match else set()

@@ -15,12 +15,10 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from tideover.job.generators import NUMBA_HELPERS, NUMBA_STATE_BYTES, list_numba_addresses
 from tideover.state.modules import is_program_module
 
-# numba/_random.c: the size of `rnd_state_t` without `is_initialized`.
-_NUMBA_STATE_BYTES = 2512
-_NUMBA_GETTERS = ("get_np_random_state", "get_py_random_state", "get_internal_random_state")
-_NUMBA_HELPERS, _NUMBA_THREADS = "numba._helperlib", "numba.np.ufunc.parallel"
+_NUMBA_THREADS = "numba.np.ufunc.parallel"
 # These threading layers give each thread the same iterations in every call. TBB does not.
 _STATIC_LAYERS = {"omp": "numba.np.ufunc.omppool", "workqueue": "numba.np.ufunc.workqueue"}
 _MAIN_THREAD = -1
@@ -75,7 +73,7 @@ class ReleasedSeeds:
 
         def seed_thread(thread: int) -> None:
             os.urandom = lambda size: self._create_numba_seed(size, _get_numba_thread())
-            _list_numba_addresses()
+            list_numba_addresses()
 
         _visit_numba_threads(seed_thread)
         os.urandom = urandom
@@ -128,21 +126,15 @@ def restore_generators(data: bytes) -> None:
 
     def write_states(thread: int) -> None:
         texts = numba_states.get(str(thread), ())
-        for address, text in zip(_list_numba_addresses(), texts, strict=False):
-            ctypes.memmove(address, base64.b64decode(text), _NUMBA_STATE_BYTES)
+        for address, text in zip(list_numba_addresses(), texts, strict=False):
+            ctypes.memmove(address, base64.b64decode(text), NUMBA_STATE_BYTES)
 
     # The saved process may have loaded numba, or started its threads, in a later step.
     if numba_states:
-        importlib.import_module(_NUMBA_HELPERS)
+        importlib.import_module(NUMBA_HELPERS)
     if len(numba_states) > 1:
         importlib.import_module(_NUMBA_THREADS)._launch_threads()
     _visit_numba_threads(write_states)
-
-
-def _list_numba_addresses() -> list[int]:
-    """Return this thread's states. A getter seeds an unused one from `os.urandom`."""
-    getter_type, helpers = ctypes.PYFUNCTYPE(ctypes.c_void_p), sys.modules[_NUMBA_HELPERS]
-    return [getter_type(helpers.c_helpers[name])() for name in _NUMBA_GETTERS]
 
 
 def _get_threading_layer() -> Any:
@@ -159,7 +151,7 @@ def _get_numba_thread() -> int:
 
 def _visit_numba_threads(visit: Callable[[int], None]) -> None:
     """Call `visit` in the main thread, and in each of numba's with its id."""
-    if _NUMBA_HELPERS not in sys.modules:
+    if NUMBA_HELPERS not in sys.modules:
         return
     visit(_MAIN_THREAD)
     if layer := _get_threading_layer():

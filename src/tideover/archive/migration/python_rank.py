@@ -4,7 +4,6 @@ A released piece is a difference from a process that has run set-up and step 0. 
 with the release's unseeded numbers, and then loads the piece. Later images hold all of it.
 """
 
-import ctypes
 import functools
 import importlib
 import os
@@ -34,7 +33,9 @@ from tideover.job.importing import Import
 from tideover.job.records import RankRecord
 from tideover.job.variables import Variables, shares_memory
 from tideover.state.codec import StateOrigins, record_origins, restore_state
+from tideover.support import procfs
 from tideover.support.checks import Check
+from tideover.support.libc import flush_streams
 
 RELEASED_NAME = "{rank}/released"
 FINISH_ADVICE = (
@@ -85,9 +86,9 @@ class _RepeatedOutput:
         """Give the real stream to every descriptor of the pipe. A child keeps the pipe."""
         for stream in filter(None, (sys.stdout, sys.__stdout__)):
             stream.flush()
-        ctypes.CDLL(None).fflush(None)
+        flush_streams()
         pipe = os.readlink(f"/proc/self/fd/{self._writer}")
-        for number in set(map(int, os.listdir("/proc/self/fd"))) - {self._reader, self._writer}:
+        for number in set(procfs.list_descriptors("self")) - {self._reader, self._writer}:
             path = f"/proc/self/fd/{number}"
             if os.path.lexists(path) and os.readlink(path) == pipe:
                 os.dup2(self._stdout, number, os.get_inheritable(number))

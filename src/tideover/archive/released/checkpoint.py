@@ -7,10 +7,9 @@ from msgspec.structs import replace
 
 from tideover.archive.released.jobs import get_released_identity
 from tideover.archive.released.piece import PieceLabel, PieceReader
-from tideover.errors import CorruptDataError
 from tideover.protocol.records import EXECUTABLE_KEY, Commit, JobDescription
 from tideover.store.base import Store
-from tideover.store.checkpoints import CheckpointStore, Pace, PieceEntry, compute_bundle_digest
+from tideover.store.checkpoints import CheckpointStore, Pace
 
 # A piece ends with its header, a magic of this size, and the size of the header.
 _SIZE_BYTES = 8
@@ -50,7 +49,9 @@ class ReleasedCheckpoint:
         self.job = replace(job, identity=get_released_identity(job))
         self.rank_count = job.group_count * job.group_size
         self._checkpoints = CheckpointStore(store, job.job_id)
-        self._get_index = functools.cache(self._read_index)
+        self._get_index = functools.cache(
+            functools.partial(self._checkpoints.read_committed_index, commit)
+        )
 
     def read_piece(self, rank: int, pace: Pace = lambda byte_count: None) -> PieceReader:
         """Return the verified piece of `rank`."""
@@ -66,12 +67,3 @@ class ReleasedCheckpoint:
         group, index = divmod(rank, self.job.group_size)
         size = self._get_index(group)[index].byte_count
         return read_piece_end(self._checkpoints, self.job, self.commit.checkpoint_id, rank, size)
-
-    def _read_index(self, group: int) -> list[PieceEntry]:
-        key = (self.commit.checkpoint_id, group)
-
-        def verify_entries(entries: list[PieceEntry]) -> None:
-            if compute_bundle_digest(key, entries) != self.commit.digests[group]:
-                raise CorruptDataError(f"group {group} does not match the commit record's digest")
-
-        return self._checkpoints.read_index(key, verify_entries)
