@@ -23,6 +23,8 @@ A digest must survive a copy: it ignores memory order, padding, the order of a s
 The first version missed a `pandas.Timestamp`, whose content is native; such values are now hashed by their `repr`.
 Programs without such an object, and Veros, whose adapter finds changed attributes itself, pay nothing.
 
+Cost at each checkpoint (measured once, CPU time, on a loaded machine): 0.05 s per GiB of arrays in C order, and 1.9 s per GiB in Fortran order.
+
 ## A retired checkpoint
 
 Restoring the test of a source that deletes its checkpoint during an import showed that only the reader of format 3's pieces reported the

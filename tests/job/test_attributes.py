@@ -38,6 +38,7 @@ CHANGES = [
     ("types.SimpleNamespace(count=0)", "self.x.count += 1"),
     ("pd.DataFrame({'a': [1.0]})", "self.x['b'] = 2.0; self.x['c'] = 'text'"),
     ("pd.Series(['a'])", "self.x[0] = 'b'"),
+    ("pd.Series(['a', 'b'], dtype='category')", "self.x[0] = 'b'"),
     ("xarray.DataArray([1.0], {'t': [3]})", "self.x = self.x + self.x.sel(t=3).item()"),
     ("scipy.sparse.csr_array(np.eye(2))", "self.x *= 2; self.x.sum_duplicates()"),
 ]
@@ -84,6 +85,7 @@ def test_saved_attribute_is_not_named(initial, step, save):
         ("0.0", "self.x += np.float64(1)", "float(self.x)", "self.x = value"),
         ("[]", "self.x += [0.5] * 2000", "np.array(self.x)", "self.x = list(value)"),
         ("np.zeros((2, 3)).T", "self.x[0] = 1", "self.x.tolist()", "self.x = np.array(value)"),
+        ("np.zeros(1, 'T')", "self.x[0] = 'a' * 99", "list(self.x)", "self.x[:] = value"),
         ("set()", "self.x |= {8, 16, 0}", "sorted(self.x)", "self.x = set(value)"),
         ("1", "self.x = 3; self.y = 9", "self.x", "self.x = value; self.y = value**2"),
         (
@@ -101,6 +103,17 @@ def test_converted_or_recomputed_attribute_is_not_named(initial, step, save, loa
 @pytest.mark.parametrize("step", ["self.y = 1", "self.y = self.x", "self.y = [self]"])
 def test_created_attribute_is_named(step):
     assert import_model("self.x = [1]", step, "self.x", "self.x = value") == ["state['model'].y"]
+
+
+def test_unchanged_resources_are_not_named(tmp_path):
+    setup = f"""if True:
+        import logging, threading
+        self.x, self.module, self.lock, self.owner = 0, np, threading.Lock(), [self]
+        self.log, self.logger = open({str(tmp_path / "log")!r}, "w"), logging.getLogger("model")
+        self.method, self.table = self.state_dict, pd.DataFrame({{"a": [1.0]}}, ["row"])
+    """
+    step = "self.x += self.table.loc['row', 'a']; self.log.write('text'); self.log.close()"
+    assert import_model(setup, step, "self.x", "self.x = value; self.log.close()") == []
 
 
 def test_deleted_attribute_is_named():

@@ -7,6 +7,7 @@ depends on no address, aliasing or memory layout.
 """
 
 import marshal
+import types
 from collections import deque
 from typing import Any
 
@@ -120,7 +121,7 @@ def _list_children(value: Any) -> dict[str, Any]:
             for block in vars(value)["_mgr"].blocks
             for row, index in enumerate(block.mgr_locs)
         }
-    if package == "pandas" and kind.__name__.endswith("Array"):
+    if package == "pandas" and kind.__name__.endswith(("Array", "Categorical", "Index")):
         return {".to_numpy()": np.asarray(value)}
     return {
         key or f"<{index}>": item
@@ -139,6 +140,8 @@ def _convert_scalar(value: Any) -> Any:
 
 def _list_scalars(value: Any) -> list[Any] | None:
     """Return the items of a sequence or a set, if all of them are scalars."""
+    if issubclass(type(value), np.ndarray) and value.dtype.kind == "T":  # It holds pointers.
+        return list(map(str, np.asarray(value).flat))
     if issubclass(type(value), dict) or (items := variables.get_sequence(value)) is None:
         return None
     if not ATOM_TYPES.issuperset(map(type, items)):
@@ -152,7 +155,8 @@ def _compute_digest(value: Any) -> int:
     if kind in ATOM_TYPES:
         hasher.update(marshal.dumps(value, 2))
     elif issubclass(kind, CODE_TYPES):
-        hasher.update(getattr(value, "__qualname__", "").encode())
+        is_module = issubclass(kind, types.ModuleType)  # `getattr` would load a lazy one.
+        hasher.update(b"" if is_module else getattr(value, "__qualname__", "").encode())
     elif issubclass(kind, set | frozenset):
         hasher.update(marshal.dumps(sorted(map(_compute_nested_digest, value)), 2))
     elif (items := _list_scalars(value)) is not None:
