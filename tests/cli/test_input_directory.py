@@ -18,7 +18,8 @@ def test_job_with_own_module_in_input_directory_survives_reclaim(job, writes_byt
 
 
 @pytest.mark.parametrize(
-    ("changed_name", "exit_code"), [("slurm-9.out", 0), ("slurm-12.out", 0), ("forcing.txt", 1)]
+    ("changed_name", "exit_code"),
+    [("slurm-9.out", 0), ("slurm-12.out", 0), ("forcing.txt", 1), ("added_forcing.txt", 1)],
 )
 def test_only_a_log_may_change_in_the_input_directory(job, changed_name, exit_code):
     (job.directory / "forcing.txt").write_text("0\n")
@@ -32,3 +33,18 @@ def test_only_a_log_may_change_in_the_input_directory(job, changed_name, exit_co
 
     assert command.wait() == exit_code, command.describe_result()
     assert (changed_name in command.stderr) == bool(exit_code)
+
+
+def test_added_file_refuses_a_finished_job_but_no_resume(job):
+    job.write_program(step_count=20, is_held=True)
+    expected, options = job.run_reference(rank_count=1), ("-n", 1, "--spares", 0, "--input", ".")
+    launcher = job.start_model(*options)
+    job.wait_for_step(2)
+    job.run_command("stop")
+    launcher.wait()
+    (job.directory / "notes.txt").write_text("1")
+    job.assert_output(job.start_model(*options), expected)
+
+    assert job.start_model(*options).wait() == 1
+    assert "1 new files, such as 'notes.txt'" in job.launcher.stderr
+    job.assert_output(job.start_model(*options, "--ignore-file", "*.txt"), expected)

@@ -13,3 +13,13 @@ def test_job_finishes_without_the_final_flush_on_request(job):
     job.finish()
     assert read_files(job.output_path) == EXPECTED_FILES
     assert [entry.final_state for entry in job.read_events(history.OutputCompleted)] == ["skipped"]
+
+
+def test_error_in_the_final_publication_ends_a_job_that_skips_its_final_flush(job):
+    """The further directory's file needs `by-path` as a directory of the output."""
+    (directory := job.root / "further").mkdir()
+    end = f'(output_directory / "by-path").touch(); open("{directory}/summary.txt", "w").close()'
+    job.write_program(end=end, step_count=10)
+    launcher = job.start_model("--spares", 0, "--skip-final-flush", "--job-directory", directory)
+    assert launcher.wait() == 1
+    assert "summary.txt' would have the same path" in launcher.stderr

@@ -243,6 +243,23 @@ def test_replacement_that_does_not_finish_its_load_moves_to_an_idle_node(is_stan
     assert job.directives["stuck"].is_dismissed
 
 
+@pytest.mark.parametrize("is_standby", [False, True])
+def test_replacement_that_does_not_finish_its_load_stays_until_a_node_is_idle(is_standby):
+    job = ScriptedJob()
+    job.join("stuck")
+    job.report_notice("node-3", 120) if is_standby else job.kill("node-3")
+    job.run_round()
+    job.report_instance("stuck", phase="loading")
+    job.report_step("stuck", 0, is_awaited=True)
+    job.run_rounds(30)
+    assert job.directives["stuck"].instances
+
+    job.join("healthy")
+    job.run_rounds(0.2)
+    assert [order.group for order in job.directives["healthy"].instances] == [3]
+    assert job.directives["stuck"].is_dismissed
+
+
 def test_checkpoint_request_waits_until_survivors_report_their_interrupted_step():
     job = ScriptedJob()
     job.coordinator.request_save(None, 0)

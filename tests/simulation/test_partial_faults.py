@@ -297,17 +297,17 @@ def test_notice_to_most_nodes_during_the_final_output_pauses_the_publication():
     assert len(paused_ids) == 12
 
 
-@pytest.mark.xfail(reason="K21: no upload fits into the notice", strict=True)
-def test_notice_to_all_nodes_revokes_no_commit_on_a_slow_store():
-    run_seeds(
+def test_commit_that_no_upload_can_save_within_the_notice_is_revoked():
+    """K21, a stated limit. The job resumes from the store, and keeps all other promises."""
+    [world] = run_seeds(
         Fault(29, "capacity_outage", duration=40),
         Fault(30, "reclaim", "all", 10),
         step_count=150,
         store_bundle_seconds=5.0,
         settings={**RARE_CHECKPOINTS, "checkpoint_interval_seconds": 5.0},
-        forbidden_counts=("revocation_count",),
         seed_count=1,
     )
+    assert [record.kind for record in world.store.records].count("revoke") == 1
 
 
 @pytest.mark.parametrize("growth_factor", [1, 10])

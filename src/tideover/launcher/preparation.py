@@ -8,6 +8,7 @@ from tideover.admin.operations import ABANDONED_RUN_OUTCOME
 from tideover.agent.files.copied_store import record_store_copy
 from tideover.agent.files.finished_output import check_finished_output
 from tideover.agent.settings import NodeSettings
+from tideover.agent.startup.input_comparison import list_added_names
 from tideover.agent.startup.registration import describe_job, register_job
 from tideover.agent.startup.restart import add_origin, import_origin
 from tideover.agent.startup.runs import is_run_id_used
@@ -80,6 +81,12 @@ def prepare_job(settings: ClusterSettings, lock: JobLock | None = None) -> tuple
                 f"the job has finished, but {len(paths)} of the files that it read have changed "
                 f"since, such as {paths[0]!r}; nothing was run. Choose another --job, or discard "
                 "its output with --fresh."
+            )
+        if names := list_added_names(job, proposed.identity, node):
+            raise ConfigurationError(
+                f"the job has finished, but its --input directories have {len(names)} new files, "
+                f"such as {names[0]!r}; nothing was run. Choose another --job, discard its output "
+                "with --fresh, or exempt them with --ignore-file."
             )
         check_finished_output(store, node, job, tail.output.checkpoint_id)
     return store, tail

@@ -36,7 +36,7 @@ def list_log_names(settings: NodeSettings) -> tuple[str, ...]:
 def list_unchecked_names(
     job: JobDescription, names: Iterable[str], settings: NodeSettings
 ) -> set[str]:
-    """Return those of the inputs `names` that may differ from the job's identity."""
+    """Return those of the inputs `names` that are logs, generated or ignored."""
     log_names = {*job.log_names, *list_log_names(settings)}
     log_patterns = set(map(_derive_log_pattern, log_names))
     directories = list(filter(os.path.isdir, settings.input_files))
@@ -46,9 +46,6 @@ def list_unchecked_names(
     empty_digest = compute_file_digest(Path(os.devnull))
 
     def is_unchecked(name: str) -> bool:
-        # The file server checks a later file when a rank reads it.
-        if name not in digests:
-            return True
         paths = [os.path.join(directory, name) for directory in directories]
         # An input may be named like a log, as with `fort.10` and `> fort.6`.
         if _derive_log_pattern(name) in log_patterns and (
@@ -61,12 +58,23 @@ def list_unchecked_names(
     return set(filter(is_unchecked, set(names) - explicit_names)) if directories else set()
 
 
+def list_added_names(
+    job: JobDescription, identity: dict[str, str], settings: NodeSettings
+) -> list[str]:
+    """Return the checked files that the `--input` directories lacked at the job's start."""
+    names = set(list_input_names(identity)) - set(list_input_names(job.identity))
+    names -= {os.path.basename(path) for path in settings.input_files if not os.path.isdir(path)}
+    return sorted(names - list_unchecked_names(job, names, settings))
+
+
 def compare_identities(
     job: JobDescription, identity: dict[str, str], settings: NodeSettings
 ) -> list[str]:
     """Return one line for each difference of a node's `identity` that can affect the job."""
     names = (*list_input_names(job.identity), *list_input_names(identity))
-    unchecked_names = list_unchecked_names(job, names, settings)
+    # The ranks do not see a later file, so it cannot change the job.
+    added_names = list_added_names(job, identity, settings)
+    unchecked_names = list_unchecked_names(job, names, settings).union(added_names)
 
     def select_items(items: dict[str, str]) -> dict[str, str]:
         matches = filter(None, map(INPUT_KEY_PATTERN.fullmatch, items))
