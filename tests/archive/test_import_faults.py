@@ -1,5 +1,6 @@
 """`--restart-from` with a notice, a damaged source, and a source that keeps running."""
 
+import itertools
 import time
 from contextlib import closing
 
@@ -21,11 +22,12 @@ LAYOUT = ("--nodes", 1, "--spares", 0)
 def test_agent_leaves_on_a_notice_during_the_import(job):
     job.write_program(setup='state["field"] = np.arange(1e6)', step_count=3)
     assert job.start_model(*LAYOUT, "--job", "source").wait() == 0
-    server = RemoteBucket(start_file_server(job))
+    server, upload_indices = RemoteBucket(start_file_server(job)), itertools.count()
 
     def warn_agent_at_upload(request):
         if request.method == "PUT" and request.key.startswith("chunks/"):
-            agent.process.terminate()
+            if next(upload_indices) == 0:
+                agent.process.terminate()
             time.sleep(2)
         return server.send_request(request)
 
@@ -66,19 +68,22 @@ def test_corrupt_chunk_of_the_source_is_never_imported(job):
 
 def test_running_source_retires_the_checkpoint_during_the_import(job, monkeypatch):
     job.write_program(step_count=UNBOUNDED_STEP_COUNT)
-    job.start_model(*LAYOUT, "--checkpoint-interval", "1s", "--store-interval", "1s")
+    job.start_model(*LAYOUT, "--checkpoint-interval", "5m", "--store-interval", "1h")
     log, commits, copy_checkpoint = CommitLog(job.store), [], CheckpointImport.copy_checkpoint
-    job.wait_for_step(1, "store_step")
-    job.wait_until(lambda: log.read_tail().newest_boundary_commit, "a checkpoint")
+
+    def save_until(predicate, description):
+        job.wait_until(lambda: job.run_command("checkpoint") and predicate(), description)
 
     def copy_after_retirement(self, *arguments):
         commits.append(commit := self._source.commit)
         if len(commits) == 1:
             pattern = f"job/checkpoints/*/{commit.checkpoint_id}"
-            job.wait_until(lambda: not list(job.store_path.glob(pattern)), "its deletion")
+            save_until(lambda: not list(job.store_path.glob(pattern)), "its deletion")
             job.run_command("stop")
         return copy_checkpoint(self, *arguments)
 
+    job.wait_for_step(2)
+    save_until(lambda: log.read_tail().newest_boundary_commit, "a checkpoint at a boundary")
     monkeypatch.setattr(CheckpointImport, "copy_checkpoint", copy_after_retirement)
     monkeypatch.chdir(job.directory)
     options = JobOptions(
