@@ -8,7 +8,6 @@ from pathlib import Path
 import xxhash
 
 from tideover.admin.client import JobClient
-from tideover.agent.logs.log_formatter import LogFormatter
 from tideover.agent.settings import NodeSettings
 from tideover.archive.reader import StoredJob
 from tideover.archive.states import map_states
@@ -32,7 +31,7 @@ class Result:
         files: The digests of the output files, by path.
         state: The digests of the final state's values, by rank and key.
         state_problem: Why the state cannot be read.
-        lines: The standard output of each rank.
+        lines: The standard output of each rank, without the lines that a rollback has undone.
         faults: A description of each fault that the job has survived.
         problem: Why the job shows nothing, such as a fault that came too late.
     """
@@ -58,12 +57,10 @@ class Result:
             if path.is_file()
         }
         client = JobClient(open_store(node.store_location, node.job_name), None)
-        formatter = LogFormatter(shows_repeats=False)
-        for record in RankLogReader(client.store, client.job.job_id).read_new_records():
-            text = formatter.format_record(record)
-            if isinstance(record, OutputLines):
-                lines = (line.partition(b"] ")[2] for line in text.split(b"\n")[:-1])
-                self.lines.setdefault(record.rank, []).extend(lines)
+        records = RankLogReader(client.store, client.job.job_id).read_new_records()
+        printed = [record for record in records if isinstance(record, OutputLines)]
+        for record in sorted(printed, key=lambda item: (item.generation, item.first_index)):
+            self.lines.setdefault(record.rank, [])[record.first_index :] = record.lines
         if self.has_declared_steps:
             job = StoredJob(node.store_location, node.job_name, None)
             try:
