@@ -153,6 +153,7 @@ class Benchmark:
         print_row("a node's peak memory / its ranks' state", shares)
 
     def measure_link(self):
+        """Unchanged parts are not sent, so only `--changed-share 1` shows the link's use."""
         rate = self.node_bytes / self.options.transfer_seconds
         interval = f"{1.5 * self.options.transfer_seconds}s"
         run = self.run(
@@ -168,7 +169,7 @@ class Benchmark:
             for capture in list_captures(run, held.checkpoint_id)
             if held.source != "capture"
             and capture.group == held.group
-            and capture.time < run.step_end_times[-1]
+            and run.step_end_times[0] < capture.time < run.step_end_times[-1]
         ]
         print_row("share of a capped link", 100 * np.array(shares), "%")
 
@@ -185,11 +186,12 @@ class Benchmark:
             starts[entry.checkpoint_id].append(entry.time)
         for entry in run.select(history.BundleStored):
             ends[entry.checkpoint_id].append(entry.time)
+        first_time, last_time = run.step_end_times[[0, -1]]
         flushes = [
             seconds / 0.9 / (max(times) - min(starts[key]))
             for key, times in ends.items()
             if len(times) == self.options.nodes
-            and any(item.time < run.step_end_times[-1] for item in list_captures(run, key))
+            and any(first_time < item.time < last_time for item in list_captures(run, key))
         ]
         print_row("flush, share of its 90% of the store", 100 * np.array(flushes), "%")
         loaded_id = run.select(history.Loaded)[-1].checkpoint_id

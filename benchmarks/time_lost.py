@@ -4,7 +4,7 @@
 
 Paired wall times vary by more than the loss, so the loss is also accounted for from the steps'
 timestamps. That figure excludes communication, which is reported separately, and both exclude the
-wait for capacity.
+wait for capacity. A rollback to before the first step counts as start-up.
 """
 
 import argparse

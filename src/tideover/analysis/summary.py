@@ -47,8 +47,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         checkpoint_count: Committed checkpoints. A flush to the store is not a new checkpoint.
         takeover_count: Groups of ranks that moved to another node with no repeated step.
         rollback_count: Recoveries that restored the surviving ranks in place.
-        relaunch_count: Recoveries that restarted surviving ranks. With the client or markers, every
-            takeover and rollback does.
+        relaunch_count: Recoveries that restarted surviving ranks. In formats 1 and 2, so did each
+            takeover and rollback of a model that restarted from its files.
         unknown_costs: Those of "startup", "checkpoints", "flushes" and "transfers" whose figure
             may be wrong by over 30%.
         interruptions: The progress lost to each takeover and recovery.

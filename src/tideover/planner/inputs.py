@@ -13,13 +13,14 @@ Origin = Literal["default", "measured", "option", "trace"]
 
 LAB_NODE_COUNT = 64
 LAB_SECONDS_PER_RECLAIM = 2400.0
-# The default costs are those of docs/performance.md, in units of one copy of a node's state.
+# The default costs are assumptions, in units of one copy of a node's state. docs/performance.md
+# has measured ones, of small nodes.
 NODE_COPY_BYTES_PER_SECOND = 40e9 / 1.2
 PAUSE_COPIES = 2.0
 REPLICATION_COPIES = 3.0
 RESTORE_COPIES = 1.5
 CONTROL_SECONDS = 0.05
-# The growth of a takeover's stall in docs/performance.md.
+# The growth of a takeover's stall with the node count.
 CONTROL_SECONDS_PER_NODE = 0.00056
 _PRICES = Prices()
 
