@@ -132,6 +132,16 @@ def test_claim_of_a_lost_node_expires_and_the_message_stays_text(create_notifier
     assert not Path("injected").exists()
 
 
+@pytest.mark.parametrize("has_declared_steps", [False, True])
+def test_status_allows_for_a_program_without_collectives_of_all_ranks(has_declared_steps):
+    status = JobStatus(
+        state="running", has_declared_steps=has_declared_steps, seconds_without_progress=40
+    )
+    text = format_status("job", status)
+    assert "a rank is slow or hung" in text
+    assert ("makes no blocking collective of all ranks" in text) != has_declared_steps
+
+
 def test_recomputed_steps_are_no_progress():
     clock = ProgressClock()
     for step, now in [(50, 0), (30, 10), (50, 40)]:

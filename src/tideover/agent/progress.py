@@ -48,4 +48,6 @@ def describe_stall(status: JobStatus, min_seconds: float) -> str | None:
     reason = status.message or _REASONS[status.state]
     if status.state == "running" and status.step < status.highest_step:
         reason = f"after a rollback it repeats the steps up to {status.highest_step}"
+    elif status.state == "running" and not status.message and not status.has_declared_steps:
+        reason = f"either the program makes no blocking collective of all ranks, or {reason}"
     return f"no new step for {format_duration(seconds)}: {reason}"
