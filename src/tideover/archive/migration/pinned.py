@@ -48,7 +48,8 @@ def locate_command(path: str | None, format_version: int) -> list[str]:
 def _install_commit(repository: str | None, format_version: int) -> Path:
     cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "tideover")
     prefix_digest = hashlib.sha256(os.fsencode(sys.prefix)).hexdigest()[:16]
-    directory = cache / f"release-{PINNED_COMMIT[:8]}-{format_version}-{prefix_digest}"
+    # The installation records its own path, so that must not pass through a link.
+    directory = cache.resolve() / f"release-{PINNED_COMMIT[:8]}-{format_version}-{prefix_digest}"
     try:
         directory.mkdir(parents=True, exist_ok=True)
         with (directory / "lock").open("w") as lock_file:
