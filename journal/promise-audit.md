@@ -7,6 +7,75 @@ The [earlier checks](promise-check.md) recorded only Python ranks, and only on o
 gained a file monitor and several checks of programs, each of which can also stop a correct program. This audit was written by
 a model that wrote none of the runtime. All figures are measured.
 
+## The audit of sandboxed ranks
+
+An independent tester (a language model) rewrote the audit after process images, the FUSE run directory and the cut at any instant had become the only
+mechanism. The sections after this one describe the earlier audit, whose code is in `abdf0b4d`. All figures are measured, on one machine of 32 cores at a load of 130 to 320.
+
+```sh
+python -m benchmarks.promise_audit --seed N   # 3 to 5 minutes at that load
+```
+
+### Lineage instead of a reference run
+
+The earlier audit compared each step with a run without faults. That cannot tell an undone write from its repeat, and excludes `ANY_SOURCE` and locks.
+Now each message and write has a new random token. Each step ends with a report over a short loopback connection, and the report names the rank's previous one.
+An output file names each rank's last report. Its ancestors are the surviving work, which must be one run of the program without faults.
+
+| Promise | Check |
+|---|---|
+| No message is lost, duplicated or reordered | Each stream's surviving receives equal its surviving sends. Messages have 0 to 3 MB, a fifth are synchronous, and one stream is received three steps late. An I/O server takes `ANY_SOURCE` and `ANY_TAG`. |
+| One-sided calls and locks are atomic | The swaps of a window, a counter and a file under `lockf` each form one sequence. |
+| Every rank sees every write | After a neighbour's message, a rank reads its log, a page that all ranks write, a block of 40 kB and a renamed file. |
+| P3; no undone write survives | The final files are exactly the surviving writes, appends and removals. |
+| `output/` has only files of a commit | Each token that it shows, sampled twice a second, is surviving or precedes a revoked commit. |
+| Each line appears once | In `tideover logs`, and on the launchers' standard output unless one was killed. Missing lines are accepted after such a kill, and with separate agents. |
+| P1 | The holders' own events show two copies, or one in the store, before each append. |
+| P2 | No report is undone that precedes the capture of an unrevoked commit. |
+| P4, P5 | In an isolated notice no report is undone, and the other nodes' ranks keep their host process ids. |
+| P6 | The job finishes, and no agent exits with an error. |
+
+Under `run`, a job gets two isolated notices, a stop, the soak's bursts of all seven kinds of fault, a stop or the loss of everything, and more bursts. Separate agents get
+notices, kills, pauses of the node or of the agent alone, drains and the loss of all. `--tight` gives the piece cache no memory, and half of the replacement agents a cache disk of 150 or 300 MB.
+
+After each job that passes, eleven falsified copies of its record must each fail the expected check: a lost, a duplicated and a reordered message, a repeated swap, a wrong read,
+an undone append, a flipped bit, a published undone write, a repeated line, a rollback behind a commit and an ended survivor. All did, in every job.
+
+### Results
+
+No violation and no hang in 35 jobs. Thirty ran on `4e223daf` (seeds 10 to 31, and 100 to 107 with 4 agents of one rank), two on `d85a86b1` (200, 203), and three short
+ones on `9c16e2ff` (1, 2, 6). Five were `--tight`. Six further jobs were ended early to free the machine, and have no result.
+
+| Start | Loop | Jobs | Receives | Reads | Undone reports | Recoveries | Takeovers | Commits | Not at a boundary |
+|---|---|---|---|---|---|---|---|---|---|
+| `run` | Halos only | 8 | 38,200 | 25,470 | 4,681 | 85 | 18 | 259 | 259 |
+| `run` | A collective | 4 | 42,876 | 12,708 | 598 | 35 | 10 | 393 | 16 |
+| `run` | `job.run` | 5 | 49,410 | 14,664 | 1,326 | 54 | 10 | 346 | 22 |
+| Agents | Halos only | 9 | 42,305 | 28,196 | 3,557 | 54 | 28 | 235 | 235 |
+| Agents | A collective | 4 | 50,084 | 16,696 | 2,245 | 22 | 8 | 73 | 8 |
+| Agents | `job.run` | 5 | 35,058 | 11,708 | 849 | 24 | 10 | 217 | 12 |
+
+Recoveries include starts and resumes. There were 34 isolated notices and 37 revocations. P1 was verified for 8,485 bundles; for 38 a killed node's events were missing.
+
+| Soak | Commit | Faults injected | Result |
+|---|---|---|---|
+| `compiled --count 1000 --period 6` | `ff6fcd3c` | 924 | Files and lines equal MPICH's, after 83 rollbacks and 12 revocations. No takeover finished, and the job reached only step 91 during the faults. |
+| `faults --count 1000 --nodes 4 --period 6.5` | `ff6fcd3c` | 874 | Not finished. The job reached only step 22 during the faults, and was stopped at step 928 of 22,230. `tideover check` passed, and the lines and files up to there equal an uninterrupted run's. |
+| `faults --count 36 --period 12 --nodes 3 --ranks-per-node 1 --seed 4` | `4e223daf` | 35 | Identical, after 12 rollbacks. |
+| `veros --count 90 --period 24 --seed 3` | `4e223daf` | 87 | Identical, after 22 rollbacks, 6 revocations and 1 takeover. |
+| `stencil --count 144 --period 16 --seed 2` | `4e223daf` | 122 | Identical, after 18 rollbacks. Every recovery during the bursts returned to step 0. |
+
+At this load a recovery outlasts the period of the bursts, and the faults with a trigger accumulate and hit the next commit together. So these soaks test interrupted
+recoveries, and hardly any takeover or progress. They need repeating on an idle machine.
+
+### Wrong guesses, and what was not tested
+
+- The first check of `output/` accepted only surviving tokens, and reported 192 violations for seed 0. `output/` also shows commits that are only in memory, and one of
+  them had been revoked after two overlapping losses. That is "a file of some commit", so the check now accepts it. A user can see a file go back to an earlier state.
+- The first soak, with 8 nodes on three cores, had 261 faults without ever passing the program's imports. The faults now start after 20 s, and a soak prints the steps from which it recovered.
+- Not tested: a memory limit of the kernel, a full work directory or store, S3, separate machines, partitions between separate agents, a killed rank, migration, shared mappings,
+  MPI-IO, and whether a file in `output/` is exactly one commit's rather than a mixture of committed writes.
+
 ## Method
 
 ```sh
