@@ -156,6 +156,7 @@ class AgentState:
             quarantined_ids=self.directive.quarantined_ids,
             failure=self.directive.failure,
             refusals=self.cache.list_refusals(),
+            refused_keys=self.cache.list_refused_keys(),
             fault=self._fault,
             is_saving_evidence=bool(self.evidence_ids),
         )

@@ -45,6 +45,10 @@ class CacheState:
         refusals = (refusal for _, refusal in self._refusals.values())
         return tuple(item for item in refusals if item.seconds >= self._retry_seconds)
 
+    def list_refused_keys(self) -> tuple[BundleKey, ...]:
+        """Return the bundles for which the cache has had no room, at one try or more."""
+        return tuple(self._refusals)
+
     def expect(self, key: BundleKey) -> None:
         """Note that this node's ranks are about to produce the bundle."""
         self.release(key)

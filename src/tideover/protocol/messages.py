@@ -394,6 +394,7 @@ class NodeState(Value, frozen=True):
         quarantined_ids: Those of the last directive, for the next coordinator.
         failure: That of the last directive, likewise, since the store may be unreachable.
         refusals: Each lasts until the node holds its bundle, or the checkpoint is retired.
+        refused_keys: The bundles of `refusals`, and of those that no retry has confirmed yet.
         is_saving_evidence: The files of a failed job's instance are being uploaded.
     """
 
@@ -414,6 +415,7 @@ class NodeState(Value, frozen=True):
     quarantined_ids: tuple[str, ...] = ()
     failure: tuple[int, JobFailure] | None = None
     refusals: tuple[Refusal, ...] = ()
+    refused_keys: tuple[BundleKey, ...] = ()
     fault: NodeFault | None = None
     is_saving_evidence: bool = False
 

@@ -93,10 +93,10 @@ class Transfers:
         self._store_workers.start_round()
         self._first_copies.start_round()
         self._is_placement_current = False
-        # A notice may end before every cache has been tried, so one refusal starts the upload.
+        # A notice may end before a retry, so the first refusal starts the upload.
         states = [member.state for member in self._members.by_node.values()]
         is_warned = any(state.notice_seconds for state in states)
-        self._refused_keys = {item.key for state in states if is_warned for item in state.refusals}
+        self._refused_keys = {key for state in states if is_warned for key in state.refused_keys}
 
     def restrict_uploads(self, order: EvacuationOrder | None, *, is_deferred: bool) -> None:
         """Upload no checkpoint but that of `order`, if there is one, and none if `is_deferred`."""
