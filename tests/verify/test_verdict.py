@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from tideover.protocol.records import Outcome
+from tideover.verify.faults import FaultSchedule
 from tideover.verify.printed_lines import describe_first_difference
 from tideover.verify.result import IgnoredNames, Result
 from tideover.verify.verdict import Verifier
@@ -79,3 +80,17 @@ def test_other_printed_line_is_not_safe():
 def test_only_numbers_that_vary_without_faults_are_exempt(actual, is_equal):
     expected, repeated = {0: [b"sum 5 took 0.1"]}, {0: [b"sum 5 took 0.2"]}
     assert (describe_first_difference(expected, repeated, {0: actual}) is None) == is_equal
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_step"),
+    [
+        ({}, 4),
+        ({"step_count": 9}, None),
+        ({"longest_step_seconds": 50}, None),
+        ({"longest_step_seconds": 50, "has_declared_steps": True}, 4),
+    ],
+)
+def test_faults_follow_the_clock_unless_the_steps_span_the_run(changes, expected_step):
+    reference = create_result(running_seconds=60, **changes)
+    assert FaultSchedule(reference).first_gate_step == expected_step

@@ -21,6 +21,7 @@ class Driver(Observer):
     Attributes:
         entries: The launch's history so far.
         start_time: When the ranks were launched, on the monotonic clock.
+        longest_step_seconds: Of the steps after the first, which includes the start-up.
         has_ended_job: The schedule has stopped the job, and not the user.
     """
 
@@ -29,7 +30,9 @@ class Driver(Observer):
     def __init__(self, schedule: Schedule, gate_step: int | None) -> None:
         self.entries: list[history.AnyEntry] = []
         self.start_time = time.monotonic()
+        self.longest_step_seconds = 0.0
         self.has_ended_job = False
+        self._step, self._step_start_time = 0, self.start_time
         self._schedule, self._gate_step = schedule, gate_step
         self._has_changed = asyncio.Event()
 
@@ -48,6 +51,11 @@ class Driver(Observer):
         self._has_changed.set()
 
     def handle_status(self, status: JobStatus) -> None:
+        if status.step != self._step:
+            self._step, self._step_start_time = status.step, time.monotonic()
+        elif status.step and status.state == "running":
+            seconds = time.monotonic() - self._step_start_time
+            self.longest_step_seconds = max(self.longest_step_seconds, seconds)
         self._has_changed.set()
 
     def move_gate(self, step: int | None) -> None:

@@ -14,6 +14,8 @@ from tideover.verify.result import Result
 FAULT_COUNT = 3
 # With fewer steps the faults follow the clock, since the steps cannot separate them.
 MIN_STEP_COUNT = 10
+# They also do if one collective follows another only after this time and half of the run.
+_LONG_STEP_SECONDS = 5.0
 # The tenths of the run at the takeover, the sudden loss, the checkpoint and the total loss.
 _TENTHS = (2, 4, 6, 7)
 # Changes a printed time that has no decimals.
@@ -30,7 +32,11 @@ class FaultSchedule:
     def __init__(self, reference: Result) -> None:
         self.descriptions: list[str] = []
         self._seconds = reference.running_seconds
-        is_gated = reference.step_count >= MIN_STEP_COUNT
+        long_seconds = max(_LONG_STEP_SECONDS, self._seconds / 2)
+        has_even_steps = (
+            reference.has_declared_steps or reference.longest_step_seconds < long_seconds
+        )
+        is_gated = reference.step_count >= MIN_STEP_COUNT and has_even_steps
         self._steps = [reference.step_count * tenths // 10 for tenths in _TENTHS] * is_gated
 
     @property
@@ -65,7 +71,7 @@ class FaultSchedule:
         if self._steps:
             await driver.run_to_step(self._steps[index])
         else:
-            await asyncio.sleep(self._seconds / 20)
+            await asyncio.sleep(self._seconds / (4 if index == 0 else 20))
 
     async def _inject_notice(self, driver: Driver) -> None:
         cluster, node = driver.cluster, await _find_owner(driver, 0)

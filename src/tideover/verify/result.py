@@ -26,6 +26,7 @@ class Result:
     Attributes:
         step_count: The steps that the job completed.
         running_seconds: From the launch of the ranks to the job's end.
+        longest_step_seconds: Of the steps after the first.
         has_declared_steps: The program calls `job.run`.
         is_truncated: The job ended before the program's own end.
         files: The digests of the output files, by path.
@@ -39,6 +40,7 @@ class Result:
     outcome: Outcome = field(default_factory=lambda: Outcome("stopped"))
     step_count: int = 0
     running_seconds: float = 0.0
+    longest_step_seconds: float = 0.0
     has_declared_steps: bool = False
     is_truncated: bool = False
     files: dict[str, str] = field(default_factory=dict)

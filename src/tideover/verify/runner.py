@@ -118,6 +118,7 @@ class JobRunner:
             outcome=run.outcome,
             step_count=step_count,
             running_seconds=time.monotonic() - driver.start_time,
+            longest_step_seconds=driver.longest_step_seconds,
             has_declared_steps=bool(commit and commit.stage != "collectives"),
             is_truncated=step_count == self._max_step_count,
         )
