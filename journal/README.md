@@ -1,0 +1,100 @@
+# Journal
+
+Each file records one decision or one test, with its numbers and what failed. Files are not updated: many describe the mechanisms that
+[images replaced](one-mechanism.md), whose last commit is `abdf0b4d`. [`bugs/`](bugs) has a file for each bug of those mechanisms.
+
+- [`--restart-from` is a first commit that has only files](restart-from-as-files.md)
+- [`output/` of a sandbox: compare bytes at the finish, and delete nothing before it](output-reconciliation.md)
+- [`tideover verify`](verify.md)
+- [`verify` compares whole runs](verify-of-whole-runs.md)
+- [A check of process images](process-image-check.md)
+- [A piped standard input](standard-input.md)
+- [A real S3 service](s3-service.md)
+- [A trial of compiled models](compiled-trial.md)
+- [A try of the AWS manual](aws-trial.md)
+- [All-to-all routes](all-to-all.md)
+- [Attributes that `state_dict()` omits](omitted-attributes.md)
+- [Audit of the promises](promise-audit.md)
+- [Baseline](baseline.md)
+- [Binding a rank that is an image](core-binding.md)
+- [Checkpoint intervals and levels](intervals-and-levels.md)
+- [Communicators across steps](communicators-across-steps.md)
+- [Compiled models](compiled-models.md)
+- [Configuration keys](configuration.md)
+- [Continuing released process images without their runtime](released-images.md)
+- [CPU features](cpu-features.md)
+- [Deleting all mechanisms but one](one-mechanism.md)
+- [Deployment: the bill, the template and notifications](deployment.md)
+- [Drain and requested checkpoints](drain-and-checkpoint.md)
+- [Each printed line once](printed-lines.md)
+- [Earlier checkpoints](earlier-checkpoints.md)
+- [Experiments that are not in the product](unreleased-experiments.md)
+- [Faster recovery, bursts and the finish](local-recovery.md)
+- [Fault tests on real processes](fault-tests.md)
+- [Faults on separate machines](separate-machines.md)
+- [Files outside the output directory](outside-files.md)
+- [Flushes and restores that outlast reclaims](store-level.md)
+- [Forwarding an unmodified model's MPI calls](forwarded-calls.md)
+- [GROMACS and a coupled model](coupled-models.md)
+- [Hidden state](hidden-state.md)
+- [Images of process trees](images-of-process-trees.md)
+- [Independent check of the promises](promise-check.md)
+- [Independent test with new programs](independent-test-of-programs.md)
+- [Inputs without `--input`: the first record in the store is final](input-records.md)
+- [Live takeover](live-takeover.md)
+- [Measuring a job that runs as images](benchmarks-on-images.md)
+- [MPI's data plane in the rank](mpi-data-plane.md)
+- [Nonblocking collectives and derived datatypes](mpi-surface.md)
+- [Notice sources](notice-sources.md)
+- [One launcher and one configuration per job](one-job-one-configuration.md)
+- [One output directory](shared-output.md)
+- [One-sided calls, intercommunicators and the rest of MPI](mpi-windows.md)
+- [Ordinary programs](ordinary-programs.md)
+- [Output files](output-files.md)
+- [Overlapping notices](overlapping-notices.md)
+- [Pacing a flush to a store of unknown bandwidth](flush-pacing.md)
+- [Performance of the releases](performance-of-the-releases.md)
+- [Preflight checks](preflight.md)
+- [Process images](process-images.md)
+- [Provisioning across coordinators](provisioning.md)
+- [Quiet agents, bound ranks and the step boundary](quiet-agents.md)
+- [Reading a checkpoint outside its job](export-and-restart.md)
+- [Recovery time](recovery-time.md)
+- [Reference designs and the accounting of lost time](reference-designs.md)
+- [Review of the ported tests](review-of-the-ported-tests.md)
+- [Review of the source for maintainability](maintainer-review.md)
+- [Running Veros unmodified](veros.md)
+- [Silent differences between a sandbox and `mpiexec`](silent-differences.md)
+- [Stalls and failures while healthy nodes exist](stalls.md)
+- [State encoding and exact restore](state-encoding.md)
+- [Stops, signals and identities in the sandbox](sandbox-tracer.md)
+- [Telling a late node from a resume](run-ids.md)
+- [The commit log and the control protocol](commit-log.md)
+- [The compiled engine](engine.md)
+- [The coordinator at 1,000 nodes](coordinator-at-scale.md)
+- [The coordinator's structure](coordinator-structure.md)
+- [The cost of a checkpoint](checkpoint-cost.md)
+- [The cost of the CPU probe](cpu-probe-cost.md)
+- [The cut anywhere](cut-anywhere.md)
+- [The cut of a sandbox](sandbox-cut.md)
+- [The duration of the test suite](suite-time.md)
+- [The file server and the S3 client](file-server.md)
+- [The file system's names, bytes and locks across groups](file-system-design.md)
+- [The main job and its targets](main-job.md)
+- [The MPI library's interface and control plane](mpi-interface.md)
+- [The planner](planner.md)
+- [The ranks' logs](rank-logs.md)
+- [The run directory's bytes: extents, chunks and a disk that is only a cache](file-storage.md)
+- [The run report](report.md)
+- [The simulator and the history checker](simulator.md)
+- [The state of `job.run` is an index into the image](state-as-an-index.md)
+- [The tests after the switch to sandboxes](test-suite-switch.md)
+- [The upgrade of released jobs](upgrade-of-released-jobs.md)
+- [Time lost on the scaled lab](time-lost.md)
+- [Timing of the other features](feature-timing.md)
+- [Transport](transport.md)
+- [Trial of the porting guide](porting-trial.md)
+- [Trial restarts of compiled models](trial-restarts.md)
+- [What a rank's process holds beside its state](process-boundary.md)
+- [Wrong results at the edge of the contract](results-outside-the-contract.md)
+- [Zero-copy capture](zero-copy.md)
