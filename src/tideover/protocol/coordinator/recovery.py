@@ -113,7 +113,9 @@ class Recovery:
         if not groups:
             return
         hold = self._checkpoints.get_captured_hold()
-        paused_at_id = hold.checkpoint_id if hold else self._paused_at_id
+        # Ranks that have exited get no hold, and repeat no work after a load of the final commit.
+        subject = self._log.tail.newest_commit if self.is_finishing else hold
+        paused_at_id = subject.checkpoint_id if subject else self._paused_at_id
         self.roll_back(f"{member.node_id} is lost: {reason}", groups)
         if member.is_safe or member.is_quarantined:
             self._log.count_sudden_loss()
