@@ -36,6 +36,7 @@ from tideover.store.commit_log import CommitLog
 from tideover.store.evidence import print_evidence_location
 from tideover.store.location import open_store
 from tideover.store.output_access import has_output, share_output
+from tideover.store.temporary_files import report_temporary_files
 from tideover.support.console import print_message
 from tideover.support.notice_signals import NOTICE_SIGNALS
 
@@ -109,8 +110,9 @@ def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
 
 def _describe_outcome(settings: NodeSettings, store: Store, outcome: Outcome, is_late: bool) -> str:
     if outcome.state == "finished":
+        has_temporary_files = report_temporary_files(store, settings.job_location)
         if not has_output(store):
-            return "the job has finished, and wrote no files"
+            return f"the job has finished, and wrote no {'other ' * has_temporary_files}files"
         return f"the job has finished, and its output is in {settings.output_location}"
     text = f"the job failed: {outcome.message}" if outcome.state == "failed" else "the job stopped"
     if is_late:

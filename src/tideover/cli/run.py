@@ -68,6 +68,7 @@ def run_program(
     from tideover.launcher.launcher import run_job
     from tideover.store.evidence import print_evidence_location
     from tideover.store.output_access import has_output
+    from tideover.store.temporary_files import report_temporary_files
 
     check_summary_file(options.summary)
     settings = create_cluster_settings(
@@ -84,6 +85,9 @@ def run_program(
     node, outcome = settings.node, result.outcome
     print_evidence_location(outcome, result.store, node.job_location)
     output_location = os.path.join(node.store_location, node.job_name, "output")
+    has_temporary_files = outcome.state == "finished" and report_temporary_files(
+        result.store, node.job_location
+    )
     if result.was_finished:
         detail = f", and its output is in {output_location}" if has_output(result.store) else ""
         print_message(
@@ -91,7 +95,9 @@ def run_program(
             "even if a variable has changed. Use --fresh to run it again."
         )
     elif outcome.state == "finished":
-        detail = f"output: {output_location}" if has_output(result.store) else "it wrote no files"
+        detail = "it wrote no other files" if has_temporary_files else "it wrote no files"
+        if has_output(result.store):
+            detail = f"output: {output_location}"
         print_message(f"the job {node.job_name!r} finished; {detail}")
     elif outcome.state == "stopped":
         reason = f" ({outcome.message})" if outcome.message else ""

@@ -90,15 +90,20 @@ def add_moved_inputs(
     return list(by_path.values())
 
 
-def list_published_files(segments_by_group: Iterable[list[bytes]]) -> Iterator[PublishedFile]:
-    """Yield the files of one checkpoint. `segments_by_group` has every group's metadata."""
+def list_published_files(
+    segments_by_group: Iterable[list[bytes]], *, is_private_tree: bool = False
+) -> Iterator[PublishedFile]:
+    """Yield the files of one checkpoint. `segments_by_group` has every group's metadata.
+
+    With `is_private_tree`, only one group may have segments, since private inode numbers repeat.
+    """
     records: dict[int, tuple[int, Inode]] = {}
     stripes: dict[int, dict[int, int]] = {}
     for group, segments in enumerate(segments_by_group):
         tables = TableSet(segments)
         stripes.update(open_stripe_table(tables))
         for inode, record in open_inode_table(tables).items():
-            if not is_private(inode):
+            if is_private(inode) == is_private_tree:
                 records[inode] = group, record
 
     @functools.cache

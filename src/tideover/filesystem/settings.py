@@ -28,6 +28,7 @@ class FileServerSettings(msgspec.Struct, frozen=True, kw_only=True):
     work_directory: str  # For the server's own files, on the node's disk.
     unpublished_directories: tuple[str, ...] = ()  # Shared, but absent from `output/`.
     private_directories: tuple[str, ...] = ()
+    cache_directories: tuple[str, ...] = ()  # The private ones that are not stored at the finish.
     read_only_directories: tuple[str, ...] = ()  # Includes every mount point of the sandbox.
     hidden_paths: tuple[str, ...] = ()
     home_directory: str | None = None

@@ -26,6 +26,7 @@ from tideover.filesystem.publication.publishers import (
     RunningPublisher,
     SupersededError,
 )
+from tideover.filesystem.publication.temporary_files import publish_temporary_files
 from tideover.protocol import events, history
 from tideover.protocol.identifiers import Ballot, parse_epoch
 from tideover.protocol.messages import LogPosition
@@ -127,6 +128,10 @@ class FilePublications:
             context.record(history.Problem(message=message))
         publisher = FinalPublisher(context.store, context.job_id, tree, output_id, is_current)
         await context.call_store(publisher.publish, group, self._settings.group_count)
+        arguments = (context.store, self._settings, tree, group, output_id, is_current)
+        errors = await context.call_store(publish_temporary_files, *arguments)
+        for message in errors[:MAX_LISTED_COUNT]:
+            context.record(history.Problem(message=message))
 
     async def _publish_running(self, checkpoint_id: str, ballot: Ballot) -> None:
         """Wait for the other groups until the next commit, and publish the newest complete one."""

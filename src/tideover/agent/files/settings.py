@@ -13,13 +13,15 @@ DISK_SHARE = 0.25
 UNSTORED_TIME_SHARE = 1 / 6
 ASSUMED_LINK_BYTES_PER_SECOND = 125e6
 MIN_UNSTORED_BYTES = 4 << 20
-PRIVATE_DIRECTORY_VARIABLES = ("TMPDIR", "XDG_CACHE_HOME", "NUMBA_CACHE_DIR", "MPLCONFIGDIR")
+CACHE_DIRECTORY_VARIABLES = ("XDG_CACHE_HOME", "NUMBA_CACHE_DIR", "MPLCONFIGDIR")
 
 
 def create_server_settings(settings: NodeSettings, job_id: str, group: int) -> FileServerSettings:
     program = settings.program
-    named_directories = filter(None, map(os.environ.get, PRIVATE_DIRECTORY_VARIABLES))
-    temporary_directories = ("/tmp", "/var/tmp", *named_directories)
+    temporary_paths = ("/tmp", "/var/tmp", os.environ.get("TMPDIR") or "/tmp")
+    temporary_directories = set(map(os.path.realpath, temporary_paths))
+    cache_paths = filter(None, map(os.environ.get, CACHE_DIRECTORY_VARIABLES))
+    cache_directories = set(map(os.path.realpath, cache_paths)) - temporary_directories
     seconds = UNSTORED_TIME_SHARE * min(
         settings.notice_seconds, settings.parameters.max_loss_seconds
     )
@@ -32,7 +34,8 @@ def create_server_settings(settings: NodeSettings, job_id: str, group: int) -> F
         output_directory=OUTPUT_DIRECTORY,
         unpublished_directories=(IMPORT_DIRECTORY,),
         work_directory=os.path.realpath(settings.work_directory),
-        private_directories=tuple(sorted(set(map(os.path.realpath, temporary_directories)))),
+        private_directories=tuple(sorted(temporary_directories | cache_directories)),
+        cache_directories=tuple(sorted(cache_directories)),
         read_only_directories=list_read_only_directories(),
         hidden_paths=settings.hidden_paths,
         home_directory=os.path.realpath(os.path.expanduser("~")),

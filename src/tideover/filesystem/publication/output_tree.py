@@ -68,6 +68,8 @@ class FileContents:
         consume: Callable[[int], None],
     ) -> None:
         self._store = store
+        self._settings = settings
+        self._manifests = manifests
         self._consume = consume
         self._inputs = InputRegistry(store, settings, manifests[0].input_scope, consume)
         self._read_chunk = functools.lru_cache(CACHED_CHUNK_COUNT)(
@@ -92,6 +94,16 @@ class FileContents:
         """Return what the job has created, changed or moved in its shared directories."""
         files = list_published_files(self._metadata)
         return add_moved_inputs(files, self._metadata, self._inputs.list_entries)
+
+    def list_private_files(self, group: int) -> list[PublishedFile]:
+        """Return what `group` has created or changed in the directories that only it sees."""
+        metadata = [item if index == group else [] for index, item in enumerate(self._metadata)]
+        return list(list_published_files(metadata, is_private_tree=True))
+
+    def open_group_contents(self, group: int) -> "FileContents":
+        """Return contents that use the records of `group` for the host's private files."""
+        settings = msgspec.structs.replace(self._settings, group=group)
+        return FileContents(self._store, settings, self._manifests, self.segments, self._consume)
 
     def read_file(self, file: OutputFile) -> Iterator[Bytes]:
         """Yield the verified bytes of `file`."""

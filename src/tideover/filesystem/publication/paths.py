@@ -49,7 +49,7 @@ def assign_output_paths(paths: Iterable[bytes], settings: FileServerSettings) ->
     for root, directory in (*roots, ("/", f"{ABSOLUTE_DIRECTORY_NAME}/")):
         prefix = os.path.join(os.fsencode(root), b"")
         candidates = {
-            directory + _escape_path(_remove_root(path, prefix, root == RANKS_DIRECTORY)): path
+            directory + escape_path(_remove_root(path, prefix, root == RANKS_DIRECTORY)): path
             for path in sorted(remaining)
             if path.startswith(prefix)
         }
@@ -72,7 +72,7 @@ def _remove_root(path: bytes, prefix: bytes, has_rank: bool) -> bytes:
     return path.removeprefix(prefix).split(b"/", has_rank)[-1]
 
 
-def _escape_path(path: bytes) -> str:
+def escape_path(path: bytes) -> str:
     """Percent-encode each name that no store accepts."""
     return "/".join(map(_escape_name, path.split(b"/")))
 

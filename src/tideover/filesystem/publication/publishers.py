@@ -12,7 +12,7 @@ from dataclasses import dataclass
 
 from tideover.errors import StoreError
 from tideover.filesystem.publication.manifests import map_in_threads
-from tideover.filesystem.publication.output_tree import OutputFile, OutputTree
+from tideover.filesystem.publication.output_tree import FileContents, OutputFile, OutputTree
 from tideover.filesystem.publication.paths import select_clashes
 from tideover.filesystem.publication.receipts import ANNOUNCED, append_receipt, read_receipts
 from tideover.store.base import Store
@@ -82,7 +82,7 @@ class RunningPublisher:
             file = tree.files[path]
             try:
                 if not self._store.put_guarded(get_output_key(path), tree.read_file(file), guard):
-                    _check_guard(guard)
+                    check_guard(guard)
                     return ANNOUNCED
             except InvalidKeyError:
                 if select_clashes([path], list_output_paths(self._store)):
@@ -91,7 +91,7 @@ class RunningPublisher:
             return file.version
 
         for start in range(0, len(paths), BATCH_FILE_COUNT):
-            _check_guard(guard)
+            check_guard(guard)
             batch = paths[start : start + BATCH_FILE_COUNT]
             self._append_receipt({path: ANNOUNCED for path in batch if path not in versions})
             self._append_receipt(dict(zip(batch, map_in_threads(write_file, batch), strict=True)))
@@ -145,7 +145,7 @@ class FinalPublisher:
     def publish(self, group: int, group_count: int) -> None:
         """Raise `SupersededError` once the guard returns False."""
         store, paths = self._store, select_share(self._tree.files, group, group_count)
-        _check_guard(self._guard)
+        check_guard(self._guard)
         store.fence_guarded_writes(self._output_id)
         self._remove_surplus_files(paths, group, group_count)
         append_receipt(store, self._job_id, dict.fromkeys(paths - self._completed_paths, ANNOUNCED))
@@ -156,15 +156,7 @@ class FinalPublisher:
 
     def _write_file(self, path: str) -> None:
         key, file = get_output_key(path), self._tree.files[path]
-        if not self._tree.is_stored(key, file):
-            parts, output_id = self._tree.read_file(file), self._output_id
-            if not self._store.put_guarded(
-                key, parts, self._guard, output_id=output_id, byte_count=file.size
-            ):
-                _check_guard(self._guard)
-                raise StoreError(f"cannot write {key!r}: another node's request conflicts with it")
-            if (size := self._store.get_size(key)) != file.size:
-                raise StoreError(f"{key!r} has the size {size} after a write of {file.size} bytes")
+        write_final_file(self._store, self._tree, key, file, self._output_id, self._guard)
         self._completed_paths.add(path)
 
     def _remove_surplus_files(self, own_paths: set[str], group: int, group_count: int) -> None:
@@ -183,12 +175,26 @@ class FinalPublisher:
                         self._store.get_stream(key),
                         byte_count=self._store.get_size(key) or 0,
                     )
-                _check_guard(self._guard)
+                check_guard(self._guard)
                 self._store.delete(key)
 
         map_in_threads(remove_file, surplus)
 
 
-def _check_guard(guard: Guard) -> None:
+def write_final_file(
+    store: Store, contents: FileContents, key: str, file: OutputFile, output_id: str, guard: Guard
+) -> None:
+    """Write `file` of the output commit `output_id` to `key`, unless that has the same bytes."""
+    if not contents.is_stored(key, file):
+        parts = contents.read_file(file)
+        if not store.put_guarded(key, parts, guard, output_id=output_id, byte_count=file.size):
+            check_guard(guard)
+            raise StoreError(f"cannot write {key!r}: another node's request conflicts with it")
+        if (size := store.get_size(key)) != file.size:
+            raise StoreError(f"{key!r} has the size {size} after a write of {file.size} bytes")
+
+
+def check_guard(guard: Guard) -> None:
+    """Raise `SupersededError` if `guard` returns False."""
     if not guard():
         raise SupersededError
