@@ -59,3 +59,13 @@ The other options were reasoned about, not run. The mutations of `test_notices.p
 
 A second tester (a language model) ran seven notices of about 2.3 transfer times to two or three nodes, on real processes and a machine at a load
 of 100 to 160. None revoked a commit. Three rolled back to it, by 20 to 24 s, since the hold's copies did not fit after the commit's (measured).
+
+## Queued bundles
+
+Two decisions looked at one bundle and ignored the queue behind it. Both were found in the simulator.
+
+- Seed 30021679 revoked a commit. Every receiver was busy with a hold's copy, and none was cancelled, because each of the commit's three bundles
+  could wait for the holder with the latest deadline. That holder had time for two. `_can_wait` now counts all waiting bundles that are left to
+  the same holders. The seed rolls back to the commit and keeps it.
+- Seeds 30010657 and 30010696 rolled back. One holder sent both bundles of the commit and then missed the deadline with its hold, while the other
+  became idle milliseconds later. `_list_sources` now prefers a holder without such a queue. This alone does not fix the first seed.

@@ -219,14 +219,22 @@ class FirstCopies:
         self._add_copy(FirstCopy(request.key, *ends))
 
     def _list_sources(self, request: Request) -> list[Member]:
-        """Return the best holders. One that is short of time keeps its link for its own hold."""
+        """Return the best holders. One that is short of time keeps its link for its own hold.
+
+        So does one that has no time for this bundle and for those that it alone holds.
+        """
 
         def get_rating(member: Member) -> tuple[bool, ...]:
+            queued_count = sum(
+                item.holders == [member] and key not in self.copies and item is not request
+                for key, item in self.requests.items()
+            )
             return (
                 member.is_suspected,
                 not self._can_send(member, 1 / TRANSFER_MARGIN),
                 member.is_quarantined,
                 not self._has_spare_time(member),
+                queued_count > 0 and not self._can_send(member, queued_count + 1),
             )
 
         best_rating = min(map(get_rating, request.holders))
@@ -269,5 +277,28 @@ class FirstCopies:
             return False
         seconds = self._estimate_seconds(self._members.by_node[copy.source_id])
         remaining_share = max(0.0, 1 - self._get_elapsed_seconds(copy) / seconds) if seconds else 0
-        bundle_count = remaining_share + self._costs.first_copy_rounds
-        return not any(self._can_send(member, bundle_count) for member in request.holders)
+        return not self._can_wait(request, remaining_share)
+
+    def _can_wait(self, request: Request, transfer_count: float) -> bool:
+        """Return whether the bundle is still in time if it waits for `transfer_count` transfers.
+
+        Some holders have no time left by then. The others must also send the waiting bundles of
+        the same checkpoint that have no other source.
+        """
+
+        def list_remaining_holders(item: Request) -> list[Member]:
+            return [member for member in item.holders if self._can_send(member, transfer_count + 1)]
+
+        holders = list_remaining_holders(request)
+        if not holders:
+            return False
+        holder_ids = {member.node_id for member in holders}
+        queued_count = sum(
+            {member.node_id for member in remaining} <= holder_ids
+            for key, item in self.requests.items()
+            if key[0] == request.key[0]
+            and key not in self.copies
+            and (remaining := list_remaining_holders(item))
+        )
+        round_count = max(self._costs.first_copy_rounds, math.ceil(queued_count / len(holders)))
+        return any(self._can_send(member, transfer_count + round_count) for member in holders)
