@@ -13,7 +13,7 @@ from tests.simulation.scenarios import FIRST_PARTIAL_FAULT_SEED, generate_scenar
 BATCH_SIZE = 20
 # Every seed of this generator that has failed, because of the protocol, the checker or the model.
 FAILED_SEEDS = (
-    *(747, 1179, 1239, 1469, 4990, 6563, 20002200, 20003040),
+    *(747, 1179, 1239, 1469, 4990, 6563, 20002200, 20003040, 20021144),
     *(30010657, 30010696, 30021679),
 )
 

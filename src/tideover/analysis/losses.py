@@ -262,7 +262,8 @@ def _find_interruptions(
         if is_takeover and not has_moved and not notices.get_overlap(start, resume_time):
             hold_seconds += counted.add(start, resume_time)
         elif generations:
-            low = bisect.bisect(reached_steps, (previous_time, math.inf))
+            # A group can be past the step of a mid-step cut, and its bundle keeps that progress.
+            low = bisect.bisect(reached_steps, (max(previous_time, start), math.inf))
             high = bisect.bisect(reached_steps, (first.time, math.inf))
             reached_step = max((step for _, step in reached_steps[low:high]), default=0)
             step_count = 0 if is_takeover else max(0, reached_step - first.step)
