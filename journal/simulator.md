@@ -201,16 +201,16 @@ Fresh seeds after [the cut anywhere](cut-anywhere.md), on 12 processes of a mach
 |---|---|---|---|---|---|
 | 141947b2 | 3,200 | 1,050 | 360 | 450 | 2 |
 | d2f851cb | 2,700 | 2,250 | 810 | 1,080 | 2 |
-| 5c1b0b4d | 3,600 | 3,150 | 1,080 | 1,530 | 1 |
+| 5c1b0b4d | 5,700 | 4,950 | 1,710 | 2,430 | 2 |
 
-None of these 21,260 seeds lost a commit, saved an inconsistent cut or gave a wrong result. Earlier bugs took up to 345,450 seeds to appear, so rare ones may remain.
+One of these 26,690 seeds lost a commit. None saved an inconsistent cut or gave a wrong result. Earlier bugs took up to 345,450 seeds to appear, so rare ones may remain.
 
 | Seed | Cause | State |
 |---|---|---|
 | 20002200 | A full notice rolled back. The caches first refused a copy during the hold, and the upload began only after a retry, for which the margin had no time. | Fixed: during a notice the first refusal starts the upload. Of 60 variants, 12 failed before and none after. |
 | 20003040 | A notice ended between the final commit and the capture of the output. Exited ranks get no hold, so the load of that commit was reported as a rollback. | Fixed: it is a pause. Of 151 variants, 29 failed before and none after. |
-| 30010657, 30010696 | A notice of about three transfer times rolled back to the intact commit. One of two warned holders sent both bundles of the commit, because its link became free a few milliseconds earlier. Its own hold then did not fit. | Open. Both also fail on 141947b2. |
-| 20021144 | The summary counts one recomputed step after a pause that repeated none. The hold was inside a step: group 0 had completed step 12, and the commit's step, the lowest, was 11. | Open. `analysis/losses.py` must subtract the step that the reporting rank had at the capture. |
+| 30010657, 30010696 | A notice of about three transfer times rolled back to the intact commit. One of two warned holders sent both bundles of the commit, because its link became free a few milliseconds earlier. Its own hold then did not fit. | Fixed: a holder that cannot also send the bundles that wait for it alone is rated last. |
+| 20021144 | The summary counts one recomputed step after a pause that repeated none. The hold was inside a step: group 0 had completed step 12, and the commit's step, the lowest, was 11. | Fixed: steps that were reached before the capture do not count. |
+| 30021679 | Three overlapping notices of 17 s, with transfers of 6 s, lost the commit. Each of its three bundles, judged alone, could wait for one holder that had time for two, so no copy of the hold was cancelled. | Fixed: the wait is judged for all bundles that are left to the same holders. |
 
-Both open seeds from 30,000,000 on pass if `FirstCopies._list_sources` rates a holder last when it cannot send the bundle and also those that wait for it alone.
-The commit's copy may then wait for a busy link. That could put a commit at risk to save a hold, so the rule needs several thousand seeds of that range first. It has had 360, with no failure.
+After the last three fixes, 2,080 seeds from 30,021,400 on passed. That excludes a common regression, but not a rare one.
