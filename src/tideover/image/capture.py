@@ -13,7 +13,7 @@ from tideover.image.descriptors.table import save_descriptors
 from tideover.image.directories import save_directories
 from tideover.image.files import FileTable
 from tideover.image.hierarchy import read_last_pid, save_hierarchy
-from tideover.image.memory import save_address_space
+from tideover.image.mappings import save_address_space
 from tideover.image.records import (
     FORMAT_VERSION,
     Clocks,
