@@ -9,6 +9,7 @@ import traceback
 from tests.simulation.invariants import InvariantError
 from tests.simulation.run import run_scenario
 from tests.simulation.scenarios import generate_scenario
+from tests.simulation.stored_scenarios import save_scenario
 
 
 def run_seed(seed):
@@ -34,7 +35,11 @@ def main():
     parser.add_argument("--seeds", default="0:1000", metavar="A:B", help="seeds A to B - 1")
     parser.add_argument("--jobs", type=int, default=1, help="the number of processes")
     parser.add_argument("--trace", type=int, metavar="SEED", help="print every event of one seed")
+    parser.add_argument("--save", type=int, metavar="SEED", help="add a seed to the regressions")
     arguments = parser.parse_args()
+    if arguments.save is not None:
+        save_scenario(generate_scenario(arguments.save))
+        return 0
     if arguments.trace is not None:
         print_trace(arguments.trace)
         return 0

@@ -7,11 +7,13 @@ from tests.simulation.workload import (
     compute_expected_states,
     list_stencil_groups,
 )
-from tideover.protocol.steps import get_step
+from tideover.protocol.steps import Stage, get_stage, get_step
 
 # A holder that has been up and in contact with the store for this many failure timeouts is known.
 SETTLING_TIMEOUTS = 3
 MAX_ATTEMPTS = 3
+# After a try at a cut that has found an obstacle, the ranks run for up to this time.
+BACKOFF_SECONDS = 1.0
 
 
 class InvariantError(AssertionError):
@@ -32,7 +34,9 @@ class Invariants:
         self.damaged_keys = set()
         self.unusable_ids = set()
         self.expected_errors = ["injected error"]
-        self._node_fault_count = self._obstacle_seconds = 0
+        self._node_fault_count = 0
+        self._obstructions = []
+        self._work_seconds = {}
         self._proposals = set()
         self._start_positions = {}
         self._steps = {}
@@ -48,9 +52,12 @@ class Invariants:
             self.expected_errors += ["injected disk error", "the state does not fit"]
 
     def note_obstacle(self, seconds):
-        self._obstacle_seconds += seconds
-        if self._obstacle_seconds > self._world.parameters.max_loss_seconds / 2:
-            self.expected_errors.append("the program could not be saved")
+        """Obstacles form one obstruction, a (start, end) pair, if no try fits between them."""
+        start_time, end_time = self._world.now, self._world.now + seconds
+        if self._is_obstructed(start_time):
+            start_time, previous_end_time = self._obstructions.pop()
+            end_time = max(end_time, previous_end_time)
+        self._obstructions.append((start_time, end_time))
 
     def check_proposal(self, record):
         """A revocation needs a group with no valid copy in the store or on an undisturbed node."""
@@ -163,28 +170,19 @@ class Invariants:
         self.images[bundle.checkpoint_id][bundle.group] = bundle.image
 
     def check_risk(self, instance):
-        """The instance's computing time since a commit fits the bound."""
+        """Beyond the bound, an instance computes only during an obstruction, to get past it."""
         image, world = instance.image, self._world
         max_seconds = world.parameters.max_loss_seconds
-        if image.work_seconds > max_seconds:
+        has_computed = image.work_seconds != self._work_seconds.get(instance.id)
+        self._work_seconds[instance.id] = image.work_seconds
+        if has_computed and image.work_seconds > max_seconds and not self._is_obstructed(world.now):
             times = image.capture_seconds.items()
             committed = (seconds for key, seconds in times if key in self._committed_ids)
             seconds = image.work_seconds - max(committed, default=0.0)
-            # Only running ranks can get past an obstacle.
-            obstacles = (fault for fault in world.scenario.faults if fault.kind == "obstacle")
-            max_seconds += sum(fault.duration + 1 for fault in obstacles)
             require(seconds <= max_seconds, f"P4: {instance.id} puts {seconds:.1f} s at risk")
 
     def check_return(self):
-        commits = (commit for record in self._world.store.records for commit in record.commits)
-        needs_store = not self._world.parameters.skips_final_flush
-        require(
-            any(
-                item.stage == "return" and (item.level == "store" or not needs_store)
-                for item in commits
-            ),
-            "P1: job.run returns before its last step is saved",
-        )
+        require(self._is_return_saved(), "P1: job.run returns before its last step is saved")
 
     def check_publication(self, bundle, is_final):
         require(
@@ -208,9 +206,15 @@ class Invariants:
 
     def check_failure(self, outcome):
         is_exhausted = len(self._world.failed_attempts) >= MAX_ATTEMPTS
+        is_obstructed = any(
+            min(end_time, self._world.now) - start_time
+            > self._world.parameters.max_loss_seconds / 2
+            for start_time, end_time in self._obstructions
+        )
         require(
             outcome.message.startswith(tuple(self.expected_errors))
-            or (outcome.message.startswith("giving up") and is_exhausted),
+            or (outcome.message.startswith("giving up") and is_exhausted)
+            or (outcome.message.startswith("the program could not be saved") and is_obstructed),
             f"P6: a correct program failed: {outcome.message}",
         )
 
@@ -231,6 +235,7 @@ class Invariants:
             commit.is_final == all(image.point == "exited" for image in images),
             f"P1: {commit.checkpoint_id} has is_final={commit.is_final}",
         )
+        self._check_stage(commit, images)
         for group in self._groups:
             key = (commit.checkpoint_id, group)
             copies = [host.cache[key] for host in world.hosts.values() if key in host.cache]
@@ -246,6 +251,34 @@ class Invariants:
                     (bundle.step, bundle.image.state, bundle.digest) == expected,
                     f"P1: {bundle} is committed as step {commit.step}",
                 )
+
+    def _check_stage(self, commit, images):
+        lowest_stage = get_stage(min(image.word for image in images))
+        points = {image.point for image in images if get_stage(image.word) == Stage.RETURNED}
+        has_returned = bool(points - {"boundary"})
+        if lowest_stage < Stage.STEPS:
+            expected = "collectives"
+        elif lowest_stage == Stage.RETURNED and commit.is_boundary:
+            expected = "return"
+        elif has_returned or (lowest_stage == Stage.RETURNED and self._is_return_saved()):
+            expected = "epilogue"
+        else:
+            expected = "steps"
+        require(
+            commit.stage == expected and (lowest_stage == Stage.RETURNED or not has_returned),
+            f"P1: {commit.checkpoint_id} has stage={commit.stage}; expected {expected}",
+        )
+
+    def _is_return_saved(self):
+        commits = (commit for record in self._world.store.records for commit in record.commits)
+        needs_store = not self._world.parameters.skips_final_flush
+        return any(
+            item.stage == "return" and (item.level == "store" or not needs_store)
+            for item in commits
+        )
+
+    def _is_obstructed(self, time):
+        return bool(self._obstructions) and time <= self._obstructions[-1][1] + BACKOFF_SECONDS
 
     def _check_cut(self, checkpoint_id):
         """Each group has received exactly what the others have sent to it. Return the images."""

@@ -9,6 +9,7 @@ from tideover.protocol.coordinator import redundancy
 from tideover.protocol.coordinator.checkpoint import Checkpoints
 from tideover.protocol.coordinator.coordinator import Coordinator
 from tideover.protocol.coordinator.cut import CutState
+from tideover.protocol.coordinator.cut_progress import CutProgress
 from tideover.protocol.coordinator.first_copies import FirstCopies, Priority
 from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.recovery import Recovery
@@ -219,6 +220,33 @@ def save_before_all_are_frozen(monkeypatch):
 
 def label_every_cut_as_boundary(monkeypatch):
     monkeypatch.setattr(CutState, "list_boundary_words", lambda self: [1])
+
+
+def label_every_cut_as_return(monkeypatch):
+    begin_save = CutState.begin_save
+
+    def begin_with_return_label(self, *arguments, **keywords):
+        begin_save(self, *arguments, **keywords)
+        self.label = replace(self.label, stage="return")
+
+    monkeypatch.setattr(CutState, "begin_save", begin_with_return_label)
+
+
+def add_up_separate_obstacles(monkeypatch):
+    """Keep the obstructed time after a cut has succeeded."""
+    advance_attempt = CutProgress.advance_attempt
+
+    def advance_without_reset(self):
+        seconds = self._obstructed_seconds
+        advance_attempt(self)
+        self._obstructed_seconds = max(seconds, self._obstructed_seconds)
+
+    monkeypatch.setattr(CutProgress, "advance_attempt", advance_without_reset)
+
+
+def pause_later(monkeypatch):
+    """Pause the ranks at 130% of `max_loss_seconds`."""
+    monkeypatch.setattr(agent, "PAUSE_SHARE", 1.3)
 
 
 def order_commits_by_step(monkeypatch):

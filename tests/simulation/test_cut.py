@@ -17,6 +17,11 @@ NO_STEPS = Scenario(
 )
 LONG_STEPS = Scenario(step_count=3, step_seconds=40.0, settings=DEFAULT_TIMEOUT)
 
+SEPARATE_OBSTACLES = Scenario(
+    step_count=120,
+    faults=tuple(Fault(3 + 20 * index, "obstacle", "node-1", 12) for index in (0, 1)),
+)
+
 
 def list_commits(world):
     """Return each commit as it was first recorded."""
@@ -107,6 +112,8 @@ def test_crashes_of_a_program_without_steps_do_not_add_up():
         (mutations.order_commits_by_step, replace(NO_STEPS, upload_seconds=5.0), "supersedes"),
         (mutations.retire_newest_boundary, LONG_STEPS, "retires the newest boundary"),
         (mutations.return_before_flush, Scenario(), "returns before"),
+        (mutations.label_every_cut_as_return, Scenario(), "has stage=return"),
+        (mutations.add_up_separate_obstacles, SEPARATE_OBSTACLES, "a correct program failed"),
     ],
     ids=lambda item: getattr(item, "__name__", ""),
 )

@@ -3,19 +3,22 @@
 import os
 import subprocess
 import sys
+from dataclasses import replace
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from tests.simulation.run import run_scenario
-from tests.simulation.scenarios import FIRST_PARTIAL_FAULT_SEED, generate_scenario
+from tests.simulation.scenarios import (
+    FIRST_LINK_SEED,
+    FIRST_PARTIAL_FAULT_SEED,
+    Scenario,
+    generate_scenario,
+)
+from tests.simulation.stored_scenarios import encode_scenario, load_scenarios
 
 BATCH_SIZE = 20
-# Every seed of this generator that has failed, because of the protocol, the checker or the model.
-FAILED_SEEDS = (
-    *(747, 1179, 1239, 1469, 4990, 6563, 20002200, 20003040, 20021144),
-    *(30010657, 30010696, 30021679),
-)
 
 
 @pytest.mark.parametrize(
@@ -32,9 +35,18 @@ def test_batch_of_seeds(first_seed):
         assert run_scenario(generate_scenario(seed)).store.records[-1].kind == "finish"
 
 
-@pytest.mark.parametrize("seed", FAILED_SEEDS)
-def test_seed_that_has_failed(seed):
-    assert run_scenario(generate_scenario(seed)).store.records[-1].kind == "finish"
+@pytest.mark.parametrize("scenario", load_scenarios(), ids=lambda scenario: str(scenario.seed))
+def test_scenario_that_has_failed(scenario):
+    # Most of these scenarios failed with a fixed step count.
+    for is_open_ended in sorted({False, scenario.is_open_ended}):
+        world = run_scenario(replace(scenario, is_open_ended=is_open_ended))
+        assert world.store.records[-1].kind == "finish"
+
+
+@pytest.mark.parametrize("seed", [2, FIRST_PARTIAL_FAULT_SEED, FIRST_LINK_SEED])
+def test_stored_scenario_equals_the_generated_one(seed):
+    scenario = generate_scenario(seed)
+    assert msgspec.json.decode(encode_scenario(scenario), type=Scenario) == scenario
 
 
 def test_trace_is_the_same_in_every_process():

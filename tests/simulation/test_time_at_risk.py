@@ -29,6 +29,9 @@ SCENARIO = Scenario(
     settings={"max_loss_seconds": MAX_LOSS_SECONDS},
 )
 OUTAGE = replace(SCENARIO, faults=(Fault(5, "read_only_store", "all", 100),))
+OUTAGE_AFTER_OBSTACLE = replace(
+    SCENARIO, faults=(Fault(1, "obstacle", "owner", 5), Fault(15, "read_only_store", "all", 100))
+)
 TAKEOVER_IN_OUTAGE = replace(
     OUTAGE,
     group_count=1,
@@ -122,6 +125,7 @@ def test_hang_is_found_although_the_other_ranks_pause():
     ("mutate", "scenario"),
     [
         (mutations.never_pause, OUTAGE),
+        (mutations.pause_later, OUTAGE_AFTER_OBSTACLE),
         (mutations.count_capture_as_commit, OUTAGE),
         (mutations.forget_risk_in_takeover, TAKEOVER_IN_OUTAGE),
     ],
