@@ -51,5 +51,9 @@ A `bf84b0a` piece has no variables. The walk after the load sees a variable that
 occurred only before the checkpoint. That release's own resume has the same gap.
 
 A piece also lacks what its release could not save, such as a variable of the C library. The release found that by a rehearsal within
-the job's first seconds, and failed the job for good; such a job is not converted. One that was stopped before its first rehearsal is
-converted and goes on with wrong bits, where the release's resume would stop (measured, for one such program).
+the job's first seconds, and failed the job for good; such a job is not converted. One that was stopped before its first rehearsal
+used to be converted, and went on with wrong bits where the release's resume would stop (measured).
+
+The first fix sent every job without a rehearsal in its event log to the pinned commit. It was exact, but `c9594b4c` reports its first
+rehearsal only after more than 14 steps of 0.3 s (measured), so ordinary young jobs lost the upgrade. Such a job is only a few steps old, so the
+new ranks now repeat all of its steps before they load the piece, which rebuilds whatever the piece lacks.

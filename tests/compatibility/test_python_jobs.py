@@ -1,5 +1,6 @@
 """A Python job that a release has stopped ends with the bits of that release's own run."""
 
+import re
 import subprocess
 
 import pytest
@@ -39,6 +40,22 @@ def test_setup_is_repeated_exactly_through_faults(released):
     released.stop_and_resume()
     released.assert_finishes(expected)
     assert "set-up" not in released.stdout
+
+
+@pytest.mark.parametrize(
+    ("release", "features"),
+    [("6543837", ["until"]), ("c9594b4c", ["until"]), ("c9594b4c", ["variables", "reader"])],
+)
+def test_job_that_was_stopped_before_its_first_rehearsal_is_exact(released, release, features):
+    """Its checkpoint lacks a variable of the C library, which the release had not noticed yet."""
+    program = ("python_model.py", "libc", "early", *features)
+    released.select(release, "--ignore-divergence", *program)
+    expected = released.run_reference()
+    released.select(release, *program)
+    released.stop_release()
+    launcher = released.resume(migrate_options=() if "variables" in features else None)
+    released.assert_finishes(expected)
+    assert re.search(f"{UPGRADE_MESSAGE} at step [2-5]\\b", launcher.stderr)
 
 
 @pytest.mark.parametrize("release", RELEASES[1:])

@@ -22,6 +22,8 @@ import tideover
 GATE_STEPS = (440, 450, 460, 470)
 features = sys.argv[1:]
 STEP_COUNT = 520 if "longer" in features else 500
+# With "early" a stop precedes the release's first rehearsal.
+FIRST_SLOW_STEP, SLOW_STEP_SECONDS = (1, 4) if "early" in features else (12, 0.3)
 job = tideover.init()
 comm, directory = job.comm, job.output_directory
 rank = comm.rank
@@ -71,9 +73,9 @@ def write_until_line(state):
 
 def advance(state, step):
     global field, weights
-    if step >= 12 and os.path.exists(os.path.expanduser("~/gate")):
+    if step >= FIRST_SLOW_STEP and os.path.exists(os.path.expanduser("~/gate")):
         print("gate", flush=True)
-        time.sleep(0.3)
+        time.sleep(SLOW_STEP_SECONDS)
     if step in GATE_STEPS:
         pass_gate(GATE_STEPS.index(step))
     if weights is None:
@@ -109,6 +111,10 @@ def advance(state, step):
         field += int(reader.readline())
     if "native" in features:
         field += library.count()
+    if "libc" in features:
+        counter = ctypes.c_int.in_dll(ctypes.CDLL(None), "optind")  # No release saves it.
+        counter.value += 1
+        field += counter.value
 
 
 if "setup_gate" in features:

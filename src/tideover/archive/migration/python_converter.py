@@ -14,7 +14,8 @@ from tideover.archive.migration.obstacles import (
     list_variable_obstacles,
 )
 from tideover.archive.migration.pinned import locate_package
-from tideover.archive.migration.python_rank import RELEASED_NAME, ReleasedRank
+from tideover.archive.migration.python_rank import RELEASED_NAME, UNTESTED_NAME, ReleasedRank
+from tideover.archive.migration.rehearsals import has_rehearsed_all_ranks
 from tideover.archive.released.manifest import OutputSection
 from tideover.archive.released.piece import PieceReader
 from tideover.filesystem.initial_tables import InitialFile
@@ -53,6 +54,17 @@ class PythonConverter(Converter):
 
     def _needs_pinned_loader(self, piece: PieceReader) -> bool:
         return not self._omits_variables and any(list_variable_obstacles(piece))
+
+    @property
+    def _is_untested(self) -> bool:
+        """Whether the release's own resume would first have tested the pieces.
+
+        `bf84b0a`, whose pieces have no variables, had no such test.
+        """
+        if self.settings.is_import or self._omits_variables:
+            return False
+        has_variables = bool(self.checkpoint.read_without_state(0).variables)
+        return has_variables and not has_rehearsed_all_ranks(self.store, self.checkpoint.job)
 
     @functools.cached_property
     def _sources(self) -> bytes:
@@ -97,5 +109,7 @@ class PythonConverter(Converter):
     def combine_ranks(self, results: Sequence[RankResult]) -> list[InitialFile]:
         roots = {_ROOT_NAME: self.settings.files.output_directory}
         description = records.ImportDescription(self.checkpoint.commit.step, roots)
-        file = self.upload_file(records.DESCRIPTION_NAME, msgspec.msgpack.encode(description))
-        return [*super().combine_ranks(results), file]
+        files = [self.upload_file(records.DESCRIPTION_NAME, msgspec.msgpack.encode(description))]
+        if self._is_untested:
+            files.append(self.upload_file(UNTESTED_NAME, b""))
+        return [*super().combine_ranks(results), *files]

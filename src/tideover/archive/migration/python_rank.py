@@ -2,6 +2,8 @@
 
 A released piece is a difference from a process that has run set-up and step 0. So this runs both,
 with the release's unseeded numbers, and then loads the piece. Later images hold all of it.
+If the release has not tested a restore yet, the piece may lack something. The job is then only a
+few steps old, and all of them run again.
 """
 
 import functools
@@ -38,6 +40,7 @@ from tideover.support.checks import Check
 from tideover.support.libc import flush_streams
 
 RELEASED_NAME = "{rank}/released"
+UNTESTED_NAME = "untested"
 FINISH_ADVICE = (
     "If the job cannot go on like this, put `migrate --finish` before `run` or `agent`: an "
     "earlier release then continues it from its own checkpoint"
@@ -170,7 +173,7 @@ class _ReleasedImport(Import):
             self.resumption.variables = Variables(state, {"advance": advance})
 
     def prepare(self, advance: Callable[[Any, int], object], state: object) -> None:
-        resumption, job, self._origins = self.resumption, init(), StateOrigins()
+        resumption, self._origins = self.resumption, StateOrigins()
         until, loader = resumption.until or (lambda state: None), resumption.loader
         if loader:
             loader.finish_setup(advance, state)
@@ -180,10 +183,7 @@ class _ReleasedImport(Import):
             resumption.seeds.seed_numba()
         if self.description.step:
             until(state)
-            job._running_step = 0
-            advance(state, 0)
-            job._running_step = None
-            self._discards.end_step(functools.partial(shares_memory, state))
+            self._repeat_step(advance, state, 0)
             if not loader:
                 record_origins(state, self._origins)
             until(state)
@@ -192,6 +192,15 @@ class _ReleasedImport(Import):
         resumption.output.end()
         if loader:
             loader.finish_first_step(advance, state)
+        if Path(IMPORT_DIRECTORY, UNTESTED_NAME).exists():
+            output = _RepeatedOutput()
+            for step in range(1, self.description.step):
+                self._repeat_step(advance, state, step)
+                if loader:
+                    loader.end_step(step)
+                until(state)
+            wait_for_background_work()
+            output.end()
 
     def load_state(self, state: Any, data: memoryview, record: RankRecord) -> None:
         released, loader = self.resumption.released, self.resumption.loader
@@ -212,6 +221,12 @@ class _ReleasedImport(Import):
                         "shape in the job of --restart-from, but a variable refers to it. Create "
                         "it in a step, and reach it only through the state"
                     )
+
+    def _repeat_step(self, advance: Callable[[Any, int], object], state: object, step: int) -> None:
+        init()._running_step = step
+        advance(state, step)
+        init()._running_step = None
+        self._discards.end_step(functools.partial(shares_memory, state))
 
     def _list_new_objects(self, state: object) -> list[object]:
         """Return the objects of the state that the source's did not have after step 0."""
