@@ -140,6 +140,18 @@ class Frozen(CutEvent, frozen=True):
     position: Position
 
 
+class LinksPaused(CutEvent, frozen=True):
+    """No file call to the paused groups is in flight. Repeated whenever `byte_balance` falls.
+
+    Attributes:
+        byte_balance: The bytes written to the paused groups, minus those read from them.
+        obstacle: Why the links cannot be paused now.
+    """
+
+    byte_balance: int
+    obstacle: str | None = None
+
+
 class CaptureDone(CutEvent, frozen=True):
     summary: CaptureSummary
 
@@ -154,6 +166,13 @@ class LoadFailed(InstanceEvent, frozen=True):
 
     cause: Literal["bundle", "output"]
     message: str
+
+
+class ShadowEnded(InstanceEvent, frozen=True):
+    """The shadow from `checkpoint_id` has cached its pages, or has ended because of `problem`."""
+
+    checkpoint_id: str
+    problem: str | None = None
 
 
 class ReturnReached(InstanceEvent, frozen=True):

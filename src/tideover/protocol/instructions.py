@@ -7,7 +7,7 @@ import msgspec
 
 from tideover.protocol.history import Entry
 from tideover.protocol.identifiers import BundleKey, Epoch
-from tideover.protocol.messages import ControlMessage, Plan, Source, StoreHeartbeat
+from tideover.protocol.messages import ControlMessage, Plan, Route, Source, StoreHeartbeat
 from tideover.protocol.records import Outcome, Record
 
 
@@ -119,6 +119,16 @@ class Freeze(InstanceInstruction, frozen=True):
     """Stop the ranks where they are, flush their mappings and drain their links. `Frozen`."""
 
 
+class PauseLinks(InstanceInstruction, frozen=True):
+    """Send nothing to `groups` until `EndCut`, and read all that they send. `LinksPaused`.
+
+    The ranks go on computing.
+    """
+
+    cut_id: str
+    groups: tuple[int, ...]
+
+
 class Capture(InstanceInstruction, frozen=True):
     """Save the frozen ranks and the files. `CaptureDone`, then `BundleReady`.
 
@@ -133,7 +143,7 @@ class Capture(InstanceInstruction, frozen=True):
 
 
 class EndCut(InstanceInstruction, frozen=True):
-    """Cancel any capture, and thaw the ranks unless they are held."""
+    """Cancel any capture and any pause of links, and thaw the ranks unless they are held."""
 
     is_held: bool
     keeps_limit: bool = False
@@ -161,6 +171,38 @@ class SetReturnAllowed(InstanceInstruction, frozen=True):
     """Ranks wait at the end of `job.run` unless it `is_allowed`, which it is not at first."""
 
     is_allowed: bool
+
+
+class ShadowInstruction(InstanceInstruction, frozen=True):
+    """Base class of the instructions for a shadow, and for the instance that it replays."""
+
+
+class StartLog(ShadowInstruction, frozen=True):
+    """Log the inputs of the ranks, which are still frozen at the cut of `checkpoint_id`."""
+
+    checkpoint_id: str
+
+
+class StopLog(ShadowInstruction, frozen=True):
+    """Discard the log. `Load` and `StopInstance` imply this."""
+
+
+class StartShadow(ShadowInstruction, frozen=True):
+    """Run the ranks that are held at `checkpoint_id` on the log of `source`, without side effects.
+
+    Any failure is answered by `ShadowEnded`. Afterwards only a `Load` makes the ranks usable.
+    """
+
+    checkpoint_id: str
+    source: Route
+
+
+class FinishShadow(ShadowInstruction, frozen=True):
+    """The source is frozen. Run to its position, and cache the pages. `ShadowEnded`."""
+
+
+class StopShadow(ShadowInstruction, frozen=True):
+    """Stop the shadow at once. No event is required."""
 
 
 class BundleInstruction(Instruction, frozen=True):

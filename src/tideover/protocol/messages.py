@@ -317,6 +317,7 @@ class Progress(Value, frozen=True):
         traffic: Given only after all ranks have been blocked or frozen for a while.
         is_computing: The node's processes have recently used CPU time, or wait for the store.
         step_count: The job's number of steps, if the program has announced it.
+        lag_seconds: For a shadow, its source's running time since the shadow's position.
     """
 
     instance_id: str
@@ -331,6 +332,7 @@ class Progress(Value, frozen=True):
     traffic: tuple[Traffic, ...] = ()
     is_computing: bool = False
     step_count: int | None = None
+    lag_seconds: float | None = None
 
     @property
     def is_active(self) -> bool:
