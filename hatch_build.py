@@ -13,12 +13,13 @@ class LibraryBuildHook(BuildHookInterface):
         sys.path.insert(0, str(source_directory))
         from tideover.forwarding.build import build_libraries as build_forwarding_libraries
         from tideover.mpi.interface.build import build_libraries as build_mpi_libraries
-        from tideover.native.build import build_library
+        from tideover.native.build import LIBRARIES, build_libraries, build_library
 
-        engine_paths = [build_library()]
         if version == "editable":  # A checkout compiles the client on first use.
+            build_libraries()
             return
+        native_paths = map(build_library, LIBRARIES.values())
         build_data["pure_python"] = False
         build_data["tag"] = f"py3-none-linux_{platform.machine()}"
-        for path in (*engine_paths, build_mpi_libraries(), build_forwarding_libraries()):
+        for path in (*native_paths, build_mpi_libraries(), build_forwarding_libraries()):
             build_data["force_include"][str(path)] = str(path.relative_to(source_directory))

@@ -10,6 +10,7 @@ import pytest
 from tests.harness.commands import read_files
 from tests.harness.driver import RANK_VARIABLES
 from tideover.mpi.interface.build import build_libraries
+from tideover.native.build import LIBRARIES
 
 pytestmark = pytest.mark.packaging
 
@@ -66,7 +67,7 @@ def test_git_url_installs_every_committed_file(tmp_path):
 
     libraries = {name for name in names if "/build/" in name}
     assert names - libraries == list_source_files("ls-tree", "-r", "--name-only", "HEAD")
-    assert sum(name.startswith("native/build/") for name in libraries) == 1
+    assert sum(name.startswith("native/build/") for name in libraries) == len(LIBRARIES)
     client_names = {Path(name).name for name in libraries if name.startswith("mpi/interface/")}
     assert client_names == {Path(name).name for name in read_files(build_libraries())}
     assert run_command(tmp_path, command, "--version").startswith("tideover ")

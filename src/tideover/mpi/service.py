@@ -35,7 +35,7 @@ _RETRY_NANOSECONDS = 300_000
 
 def build_libraries() -> None:
     """Compile what a checkout lacks. Inside a sandbox the package is read-only."""
-    build.build_library()
+    build.build_libraries()
     client_build.build_libraries()
 
 

@@ -1,51 +1,84 @@
-"""Finds the native library, and compiles it if its sources have changed.
+"""Finds the native libraries, and compiles those whose sources have changed.
 
-A wheel holds the library, so only a checkout ever compiles it after its installation.
+A wheel holds the libraries, so only a checkout ever compiles one after its installation.
 """
 
 import fcntl
+import functools
 import hashlib
 import os
 import platform
 import subprocess
 import sys
 from pathlib import Path
+from typing import NamedTuple
+
+from tideover.support.procfs import read_cpu_flags
 
 PACKAGE_DIRECTORY = Path(__file__).parents[1]
 
 
-# The modules with the library's functions, and with the constants that those use.
-_SOURCE_PATTERNS = (
-    "native/*.py",
-    "transport/messages.py",
-    "transport/engine/*.py",
-    "mpi/data_plane/*.py",
+class Library(NamedTuple):
+    """A shared library.
+
+    Attributes:
+        source_patterns: The modules with its functions, and with the constants that those use.
+        cpu_flags: The instruction sets that it needs beyond the processor type's baseline.
+    """
+
+    name: str
+    source_patterns: tuple[str, ...]
+    cpu_flags: tuple[str, ...] = ()
+
+    def list_sources(self) -> list[Path]:
+        patterns = ("native/*.py", *self.source_patterns)
+        return sorted(path for pattern in patterns for path in PACKAGE_DIRECTORY.glob(pattern))
+
+
+DATA_PLANE = Library(
+    "data_plane", ("transport/messages.py", "transport/engine/*.py", "mpi/data_plane/*.py")
 )
+_PAGING_PATTERNS = ("paging/kernel/*.py", "paging/lowering.py", "paging/slots.py")
+PAGING_VARIANTS = (  # The fastest is the first.
+    Library("paging_avx512", _PAGING_PATTERNS, ("avx512f",)),
+    Library("paging_avx2", _PAGING_PATTERNS, ("avx2",)),
+    Library("paging", _PAGING_PATTERNS),
+)
+LIBRARIES = {library.name: library for library in (DATA_PLANE, *PAGING_VARIANTS)}
 
 
-def list_sources() -> list[Path]:
-    return sorted(path for pattern in _SOURCE_PATTERNS for path in PACKAGE_DIRECTORY.glob(pattern))
+@functools.cache
+def list_supported_paging_variants() -> list[Library]:
+    """Return those that this processor can run, the fastest first."""
+    cpu_flags = read_cpu_flags()
+    return [library for library in PAGING_VARIANTS if cpu_flags.issuperset(library.cpu_flags)]
 
 
-def build_library() -> Path:
-    """Return the path of the library for the current sources and this processor type."""
-    sources = b"".join(path.read_bytes() for path in list_sources())
-    name = f"data_plane-{platform.machine()}-{hashlib.sha256(sources).hexdigest()[:16]}.so"
+def build_libraries() -> None:
+    """Compile the libraries that this processor uses."""
+    build_library(DATA_PLANE)
+    build_library(list_supported_paging_variants()[0])
+
+
+def build_library(library: Library = DATA_PLANE) -> Path:
+    """Return the path of `library` for the current sources and this processor type."""
+    sources = b"".join(path.read_bytes() for path in library.list_sources())
+    name = f"{library.name}-{platform.machine()}-{hashlib.sha256(sources).hexdigest()[:16]}.so"
     path = Path(__file__).with_name("build") / name
     if not path.exists():
         path.parent.mkdir(exist_ok=True)
         with Path(__file__).open() as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
             if not path.exists():  # Otherwise another process has compiled it meanwhile.
-                _run_compiler(path)
+                _run_compiler(library, path)
     return path
 
 
-def _run_compiler(path: Path) -> None:
+def _run_compiler(library: Library, path: Path) -> None:
     """Use a new process, since the user's settings for numba must not apply."""
     environment = {name: value for name, value in os.environ.items() if name[:6] != "NUMBA_"}
     environment |= {"NUMBA_OPT": "0", "PYTHONHASHSEED": "0"}
     search_path = [str(PACKAGE_DIRECTORY.parent), *sys.path]
     environment["PYTHONPATH"] = os.pathsep.join(search_path)
-    command = [sys.executable, "-m", "tideover.native.compiler", str(path)]
+    command = [sys.executable, "-m", "tideover.native.compiler", library.name, str(path)]
     subprocess.run(command, env=environment, cwd=path.parent, check=True)

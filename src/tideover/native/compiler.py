@@ -1,7 +1,7 @@
-"""Compiles the native library: `python -m tideover.native.compiler PATH`.
+"""Compiles a native library: `python -m tideover.native.compiler NAME PATH`.
 
 numba compiles each function alone, with calls of the others left unresolved. LLVM then links and
-optimises all of them together, for any processor of this type.
+optimises all of them together, for any processor of this type that has the library's `cpu_flags`.
 """
 
 import importlib
@@ -24,8 +24,8 @@ from tideover.native import build, functions, lowering
 _symbols: dict[Callable[..., Any], str] = {}
 
 
-def compile_library(path: Path) -> None:
-    _register_functions()
+def compile_library(description: build.Library, path: Path) -> None:
+    _register_functions(description)
     indices = [index for index, item in enumerate(_symbols) if not _is_external(item)]
     texts = [_compile_function(indices[0])]  # The workers inherit numba's initialised state.
     worker_count = min(len(os.sched_getaffinity(0)), 8)
@@ -38,7 +38,8 @@ def compile_library(path: Path) -> None:
         if not (item.is_declaration or item.name.startswith(("tideover_", "llvm."))):
             item.linkage = "internal"
     target = binding.Target.from_default_triple()
-    machine = target.create_target_machine(opt=3, reloc="pic", codemodel="small")
+    features = ",".join(f"+{flag}" for flag in description.cpu_flags)
+    machine = target.create_target_machine(features=features, opt=3, reloc="pic", codemodel="small")
     library.triple, library.data_layout = machine.triple, str(machine.target_data)
     options = binding.create_pipeline_tuning_options(speed_level=3)
     pass_builder = binding.create_pass_builder(machine, options)
@@ -51,8 +52,8 @@ def _is_external(function: Callable[..., Any]) -> bool:
     return functions.declarations[function] == "external"
 
 
-def _register_functions() -> None:
-    for source in build.list_sources():
+def _register_functions(description: build.Library) -> None:
+    for source in description.list_sources():
         if source.parent.name != "native":
             parts = source.relative_to(build.PACKAGE_DIRECTORY.parent).with_suffix("").parts
             importlib.import_module(".".join(parts).removesuffix(".__init__"))
@@ -93,4 +94,4 @@ def _link_library(object_code: bytes, path: Path) -> None:
 
 
 if __name__ == "__main__":
-    compile_library(Path(sys.argv[1]))
+    compile_library(build.LIBRARIES[sys.argv[1]], Path(sys.argv[2]))

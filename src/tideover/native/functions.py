@@ -89,6 +89,18 @@ def pause_processor() -> None:
     raise NotImplementedError
 
 
+def add_atomically(address: int, value: int) -> int:
+    """Add `value` to the aligned 64-bit word at `address`, and return the word's former value."""
+    raise NotImplementedError
+
+
+def call_system(
+    number: int, first: int, second: int, third: int, fourth: int, fifth: int, sixth: int
+) -> int:
+    """Make a system call without the C library. Return its result, or the negated error number."""
+    raise NotImplementedError
+
+
 def allocate_on_stack(size: int) -> int:
     """Return uninitialised memory for the calling function. `size` is a constant."""
     raise NotImplementedError

@@ -40,6 +40,11 @@ _STORAGE_TYPES: dict[Any, Any] = {
     ctypes.c_float: types.float32,
     ctypes.c_double: types.float64,
 }
+# The instruction, and the registers of its result, its number and its arguments.
+_SYSTEM_CALLS = {
+    "x86_64": ("syscall", "={rax},{rax},{rdi},{rsi},{rdx},{r10},{r8},{r9},~{rcx},~{r11}"),
+    "aarch64": ("svc #0", "={x0},{x8},{x0},{x1},{x2},{x3},{x4},{x5}"),
+}
 
 
 class PointerType(types.Type):  # type: ignore[misc]
@@ -218,7 +223,7 @@ _define_operator(
 )(_store_item)
 
 
-def _define_primitive(function: Callable[..., Any], generate: Callable[..., Any]) -> None:
+def define_primitive(function: Callable[..., Any], generate: Callable[..., Any]) -> None:
     def generate_call(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         value = generate(builder, *arguments)
         return context.get_dummy_value() if signature.return_type == types.void else value
@@ -269,6 +274,16 @@ def _pause_processor(builder: Any) -> None:
         builder.call(declare_function(builder.module, "llvm.x86.sse2.pause", ir.VoidType()), ())
 
 
+def _add_atomically(builder: Any, address: Any, value: Any) -> Any:
+    return builder.atomic_rmw("add", builder.inttoptr(address, WORD.as_pointer()), value, "seq_cst")
+
+
+def _call_system(builder: Any, *arguments: Any) -> Any:
+    instruction, registers = _SYSTEM_CALLS[platform.machine()]
+    function_type = ir.FunctionType(WORD, [WORD] * len(arguments))
+    return builder.asm(function_type, instruction, registers + ",~{memory}", arguments, True)
+
+
 def get_global_memory(builder: Any, symbol: str, size: int) -> Any:
     """Return the address of zeroed memory that all modules of the library share."""
     variable = builder.module.globals.get(symbol)
@@ -278,20 +293,22 @@ def get_global_memory(builder: Any, symbol: str, size: int) -> Any:
     return builder.ptrtoint(variable, WORD)
 
 
-_define_primitive(functions.copy_bytes, _copy_bytes)
-_define_primitive(functions.clear_bytes, _clear_bytes)
-_define_primitive(
+define_primitive(functions.copy_bytes, _copy_bytes)
+define_primitive(functions.clear_bytes, _clear_bytes)
+define_primitive(
     functions.get_heap_word,
     functools.partial(get_global_memory, symbol="tideover_heap_word", size=8),
 )
-_define_primitive(functions.add_long_doubles, functools.partial(_compute_long_double, "fadd"))
-_define_primitive(functions.subtract_long_doubles, functools.partial(_compute_long_double, "fsub"))
-_define_primitive(functions.multiply_long_doubles, functools.partial(_compute_long_double, "fmul"))
-_define_primitive(functions.is_long_double_less, functools.partial(_compare_long_doubles, "<"))
-_define_primitive(functions.is_long_double_equal, functools.partial(_compare_long_doubles, "=="))
-_define_primitive(functions.stream_line, _stream_line)
-_define_primitive(functions.fence_memory, lambda builder: builder.fence("seq_cst"))
-_define_primitive(functions.pause_processor, _pause_processor)
+define_primitive(functions.add_long_doubles, functools.partial(_compute_long_double, "fadd"))
+define_primitive(functions.subtract_long_doubles, functools.partial(_compute_long_double, "fsub"))
+define_primitive(functions.multiply_long_doubles, functools.partial(_compute_long_double, "fmul"))
+define_primitive(functions.is_long_double_less, functools.partial(_compare_long_doubles, "<"))
+define_primitive(functions.is_long_double_equal, functools.partial(_compare_long_doubles, "=="))
+define_primitive(functions.stream_line, _stream_line)
+define_primitive(functions.fence_memory, lambda builder: builder.fence("seq_cst"))
+define_primitive(functions.pause_processor, _pause_processor)
+define_primitive(functions.add_atomically, _add_atomically)
+define_primitive(functions.call_system, _call_system)
 
 
 @templates.infer_global(functions.allocate_on_stack)
