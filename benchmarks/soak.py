@@ -63,10 +63,8 @@ PHASE_SELECTORS = {
 }
 FAULTS_PER_BURST = 6
 BURST_SECONDS = 1.5
-LAUNCH_SECONDS = 20  # A trace starts at the launch, which must get past the program's imports.
 STEP_SECONDS = 0.05
 LEAD_STEP_COUNT = 50
-FINISH_TIMEOUT_SECONDS = 3600
 BOOT_DELAYS_S = [0, 0.3, 0, 0.1, 1.2]
 FAULT_OPTIONS = (
     *("--spares=2", "--failure-timeout=1s", "--pack-delay=1s", "--notice=2s"),
@@ -136,15 +134,13 @@ def create_fault(generator, time_s):
     return fault
 
 
-def create_events(seed, fault_count, period_seconds, start_seconds=LAUNCH_SECONDS):
+def create_events(seed, fault_count, period_seconds):
     """Return bursts of faults, one burst in each period, and two faults in the final output."""
     generator = random.Random(seed)
     events = [
         create_fault(
             generator,
-            start_seconds
-            + index // FAULTS_PER_BURST * period_seconds
-            + generator.uniform(0, BURST_SECONDS),
+            1 + index // FAULTS_PER_BURST * period_seconds + generator.uniform(0, BURST_SECONDS),
         )
         for index in range(fault_count)
     ]
@@ -177,7 +173,7 @@ def compute_overlap_share(entries):
 
 def run_until(job, seconds):
     """Return `seconds` after the job's first step. The launcher must not exit before that."""
-    start_time = job.wait_for_events(history.RecoveryFinished)[0].time
+    start_time = job.wait_for_events(history.StepReached)[0].time
     while time.time() < start_time + seconds:
         assert job.launcher.process.poll() is None, job.launcher.stderr[-4000:]
         time.sleep(0.2)
@@ -206,7 +202,7 @@ def run_faults(job, arguments):
     )
     run_until(job, seconds)
     job.release()
-    job.launcher.wait(FINISH_TIMEOUT_SECONDS)
+    job.launcher.wait()
     print_faults(job, events)
     print_summary(job.verify())
 
@@ -229,7 +225,6 @@ def run_gated_program(job, arguments, *program):
     job.wait_for_commit()
     # No rank has reached this step, and no rollback changes it.
     job.gates.final_step_count = max(gated_jobs.read_trace(job, 0)) + LEAD_STEP_COUNT
-    job.launcher.wait(FINISH_TIMEOUT_SECONDS)
     return job.finish(), events
 
 

@@ -81,7 +81,7 @@ class LauncherScenario(Scenario):
                 job.run_command("stop")
                 assert job.launcher.wait() == 130, job.launcher.describe_result()
             count = round(seconds / BURST_PERIOD_SECONDS * 6)
-            events = create_events(2 * self.seed + index, count, BURST_PERIOD_SECONDS, 3)
+            events = create_events(2 * self.seed + index, count, BURST_PERIOD_SECONDS)
             events = [{"time_s": 0, **event} for event in events]
             trace = {"events": events, "seed": self.seed, "boot_delays_s": BOOT_DELAYS_S}
             (trace_path := job.root / f"trace-{index}.json").write_text(json.dumps(trace))

@@ -144,7 +144,7 @@ class FakeCluster(Observer):
 
 
 @contextlib.asynccontextmanager
-async def start_cluster(settings):
+async def start_cluster(settings, start_step=1):
     """Yield a running job with node-0 as coordinator, and rank i on node-i."""
     fake = FakeCluster(settings)
     fake.cluster.start()
@@ -160,16 +160,16 @@ async def start_cluster(settings):
             *(history.NodeJoined(member_id=member.id) for member in members),
             JobStatus(state="running", nodes=members),
         )
-        fake.send("node-0", history.RecoveryFinished(kind="start", step=1))
+        fake.send("node-0", history.RecoveryFinished(kind="start", step=start_step))
         await wait_until(lambda: fake.get_entries(history.RecoveryFinished))
         yield fake
     finally:
         await fake.cluster.close(0)
 
 
-def run_scenario(scenario, **arguments):
+def run_scenario(scenario, start_step=1, **arguments):
     async def run():
-        async with start_cluster(create_settings(**arguments)) as fake:
+        async with start_cluster(create_settings(**arguments), start_step) as fake:
             await scenario(fake)
 
     uvloop.run(run())

@@ -6,6 +6,7 @@ import pytest
 
 from tests.launcher.fake_cluster import create_member, run_scenario, wait_until
 from tideover.agent.supervisor_messages import DeliverNotice, SetBreakpoints, SetPartition
+from tideover.launcher.faults import injector
 from tideover.launcher.faults.selection import Transfers, select_nodes
 from tideover.launcher.node import Node, Slot
 from tideover.protocol import history
@@ -28,6 +29,37 @@ def test_silent_kill_stays_frozen_until_the_loss_is_detected():
         assert len(fake.get_entries(history.NodeKilled)) == 1
 
     run_scenario(scenario, events=[{"time_s": 0, "kind": "kill", "selector": "spare"}])
+
+
+def test_trace_starts_at_the_first_step(monkeypatch):
+    async def scenario(fake):
+        await fake.exchange("node-0", history.PhaseStarted(phase="commit"), phase="commit")
+        await fake.exchange("node-0", history.StepReached("instance", 0, 0, 0.0))
+        assert not fake.get_entries(history.FaultInjected)
+        await fake.exchange("node-0", history.StepReached("instance", 0, 1, 0.1))
+        await fake.exchange("node-0", history.PhaseStarted(phase="commit"), phase="commit")
+        await wait_until(lambda: len(fake.get_entries(history.FaultInjected)) == 2)
+
+    monkeypatch.setattr(injector, "FIRST_STEP_TIMEOUT_SECONDS", 1000)
+    event = {"time_s": 0, "kind": "no_capacity", "duration_s": 1}
+    run_scenario(scenario, start_step=0, events=[event, event | {"trigger": "commit"}])
+
+
+def test_program_without_steps_gets_its_faults(monkeypatch):
+    async def scenario(fake):
+        await wait_until(lambda: fake.get_entries(history.FaultInjected))
+
+    monkeypatch.setattr(injector, "FIRST_STEP_TIMEOUT_SECONDS", 0.05)
+    run_scenario(scenario, start_step=0, events=[{"time_s": 0, "kind": "kill"}])
+
+
+def test_program_that_ends_before_a_step_is_sampled_gets_the_faults_of_its_final_output():
+    async def scenario(fake):
+        await fake.exchange("node-0", history.PhaseStarted(phase="final_output"))
+        assert fake.get_entries(history.FaultInjected)
+
+    event = {"time_s": 0, "kind": "no_capacity", "duration_s": 1, "trigger": "final_output"}
+    run_scenario(scenario, start_step=0, events=[event])
 
 
 def test_triggered_fault_lands_before_the_agent_continues():

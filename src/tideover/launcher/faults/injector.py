@@ -18,9 +18,15 @@ from tideover.launcher.node import Node
 from tideover.launcher.store_process import StoreProcess
 from tideover.protocol import history
 
+# The trace of a program that shows no step starts this long after its launch.
+FIRST_STEP_TIMEOUT_SECONDS = 10.0
+
 
 class FaultInjector(Observer):
     """Fires each event of the cluster's trace once, or records why it did not.
+
+    Times count from the first step, or from a restore after it, so that no fault is spent on the
+    program's set-up.
 
     The agents stop at every phase that a pending event names, armed or not. So an event cannot
     miss a phase that starts right after its time.
@@ -30,6 +36,7 @@ class FaultInjector(Observer):
         self._store_process = store_process
         self._transfers = Transfers()
         self._start_time: float | None = None
+        self._start_timer: asyncio.Task[None] | None = None
         self._tasks: set[asyncio.Task[None]] = set()
         self._breakpoints: tuple[history.Phase, ...] = ()
 
@@ -47,11 +54,15 @@ class FaultInjector(Observer):
 
     def handle_entry(self, entry: history.AnyEntry) -> None:
         self._transfers.handle_entry(entry)
-        if isinstance(entry, history.RecoveryFinished) and self._start_time is None:
-            self._start_time = time.monotonic()
-            for index, fault in self._unfired.items():
-                if fault.trigger is None:
-                    self._start_task(self._fire_later(index, fault.time_s, self._transfers))
+        match entry:
+            case history.StepReached() | history.Captured() | history.RecoveryFinished() if (
+                entry.step
+            ):
+                self._start_trace()
+            case history.PhaseStarted(phase="final_output"):
+                self._start_trace()
+            case history.RecoveryFinished() if self._unfired and self._start_timer is None:
+                self._start_timer = self._start_task(self._start_trace_later())
 
     async def handle_breakpoint(self, phase: history.PhaseStarted) -> None:
         if self._start_time is None:
@@ -76,7 +87,9 @@ class FaultInjector(Observer):
         for task in self._tasks:
             task.cancel()
         for index, fault in self._unfired.items():
-            if index in self._untriggered:
+            if self._start_time is None:
+                cause = "the job ended before its first step"
+            elif index in self._untriggered:
                 cause = f"no {fault.trigger} phase started after {fault.time_s:g} s"
             else:
                 cause = f"the job ended before the event at {fault.time_s:g} s"
@@ -84,6 +97,17 @@ class FaultInjector(Observer):
         self._unfired.clear()
         self._untriggered.clear()
         self._update_breakpoints()
+
+    def _start_trace(self) -> None:
+        if self._start_time is None:
+            self._start_time = time.monotonic()
+            for index, fault in self._unfired.items():
+                if fault.trigger is None:
+                    self._start_task(self._fire_later(index, fault.time_s, self._transfers))
+
+    async def _start_trace_later(self) -> None:
+        await asyncio.sleep(FIRST_STEP_TIMEOUT_SECONDS)
+        self._start_trace()
 
     def _update_breakpoints(self) -> None:
         phases = tuple(sorted({f.trigger for f in self._untriggered.values() if f.trigger}))
