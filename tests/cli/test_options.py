@@ -19,7 +19,7 @@ class Launched(BaseException):
 def invoke(monkeypatch):
     """Run `tideover run` up to the launch."""
 
-    def capture_settings(settings):
+    def capture_settings(settings, observers):
         raise Launched(settings)
 
     def run(arguments):

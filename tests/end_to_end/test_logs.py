@@ -1,6 +1,7 @@
 """`logs`, `metrics` and `clean` on real jobs."""
 
 import urllib.request
+from datetime import UTC, datetime
 
 from prometheus_client.parser import text_string_to_metric_families
 
@@ -59,6 +60,15 @@ def test_local_cluster_has_logs_and_metrics_through_a_rollback_and_is_cleaned(jo
     for rank in range(2):
         assert select_lines(text, f"[rank {rank}] ") == list_expected_lines(job)
         assert select_lines(text, f"[rank {rank} stderr] ")[-1] == "no line end"
+    for count in (0, 3, 10**6):
+        lines = job.run_command("logs", "--tail", count).splitlines()
+        assert lines == text.splitlines()[-count:] * bool(count)
+    times, lines = zip(
+        *(line.split(" ", 1) for line in job.run_command("logs", "--timestamps").splitlines()),
+        strict=True,
+    )
+    assert list(lines) == text.splitlines()
+    assert all(datetime.fromisoformat(item) <= datetime.now(UTC) for item in times)
 
 
 def test_lines_of_a_lost_agent_stay_in_the_store(job):

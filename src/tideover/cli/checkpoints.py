@@ -1,7 +1,7 @@
 """`tideover checkpoints`."""
 
 import json
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -9,6 +9,14 @@ from tideover.cli.console import format_table
 from tideover.cli.job_lookup import find_only_job
 from tideover.cli.options import DEFAULT_STORE, StoredJobOption, StoreOption, TokenFileOption
 from tideover.support.units import format_size
+
+if TYPE_CHECKING:
+    from tideover.protocol.records import Commit
+
+
+def count_commit_bytes(commit: "Commit") -> int:
+    """A record of format version 1 has only the size of the largest group."""
+    return sum(commit.group_bytes) or commit.largest_group_bytes * len(commit.digests)
 
 
 def list_checkpoints(
@@ -24,7 +32,7 @@ def list_checkpoints(
     job_name = find_only_job(store) if job is None else job
     stored_job = StoredJob(store, job_name, load_token(token_file))
     byte_counts = {
-        commit.step: sum(commit.group_bytes) or commit.largest_group_bytes * len(commit.digests)
+        commit.step: count_commit_bytes(commit)
         for commit in stored_job.list_existing_commits()[::-1]
     }
     byte_counts = dict(reversed(byte_counts.items()))

@@ -1,8 +1,10 @@
 """`tideover logs`."""
 
+import io
 import math
 import sys
 import time
+from collections import deque
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Annotated
 
@@ -44,6 +46,13 @@ def show_logs(
         float | None,
         create_option("DURATION", parse_positive_duration, "Show only lines this recent."),
     ] = None,
+    tail: Annotated[
+        int | None,
+        create_count_option("COUNT", 0, "Show only the last COUNT lines.", show_default="all"),
+    ] = None,
+    shows_times: Annotated[
+        bool, typer.Option("--timestamps", help="Begin each line with its time, in UTC.")
+    ] = False,
     shows_repeats: Annotated[
         bool, typer.Option("--repeats", help="Also show the lines of repeated steps.")
     ] = False,
@@ -51,22 +60,43 @@ def show_logs(
 ) -> None:
     """Show what the ranks printed, with rollbacks marked."""
     from tideover.agent.logs.log_formatter import LogFormatter
-    from tideover.store.rank_logs import RankLogReader
+    from tideover.store.rank_logs import RankLogReader, find_recent_start_time
 
     _, client = open_job(store, job, token_file)
     rank_count = client.job.rank_count
     if rank and max(rank) >= rank_count:
         raise ConfigurationError(f"--rank {max(rank)}: the job has the ranks 0 to {rank_count - 1}")
     start_time = 0.0 if since is None else max(0.0, time.time() - since)
-    reader = RankLogReader(client.store, client.job.job_id, rank or (), start_time)
-    formatter = LogFormatter(shows_repeats=shows_repeats)
+    job_id, minute_count = client.job.job_id, 1
+    while True:  # With `tail`, ever more of the last minutes are read until they have the lines.
+        window_start = start_time
+        if tail is not None:
+            window_start = max(
+                start_time, find_recent_start_time(client.store, job_id, minute_count)
+            )
+        reader = RankLogReader(client.store, job_id, rank or (), window_start)
+        formatter = LogFormatter(shows_repeats=shows_repeats, shows_times=shows_times)
+        last_lines: deque[bytes] = deque(maxlen=tail)
+        if tail is None:
+            break
+        for item in reader.read_new_records():
+            last_lines.extend(io.BytesIO(formatter.format_record(item)))
+        if not is_following:
+            last_lines.extend(io.BytesIO(formatter.format_partial_lines()))
+        if len(last_lines) == tail or window_start == start_time:
+            break
+        minute_count *= 4
     with open(sys.stdout.fileno(), "wb", closefd=False) as output:
-        for record in _follow(client, reader) if is_following else reader.read_new_records():
+        output.writelines(last_lines)
+        records = reader.read_new_records() if tail is None else ()
+        for record in _follow(client, reader) if is_following else records:
             if record is None:
                 output.flush()
             else:
                 output.write(formatter.format_record(record))
-        output.write(formatter.format_partial_lines() + formatter.format_gaps())
+        output.write(formatter.format_partial_lines())
+        if tail is None:
+            output.write(formatter.format_gaps())
     reader.check_batches()
 
 

@@ -16,6 +16,7 @@ from tideover.cli import (
     demo,
     doctor,
     export,
+    jobs,
     logs,
     metrics,
     migrate,
@@ -44,6 +45,7 @@ app.command("agent", cls=ProgramCommand)(agent.start_agent)
 app.command("migrate", cls=ProgramCommand)(migrate.migrate_job)
 app.command("verify", cls=ProgramCommand)(verify.verify_program)
 app.command("doctor")(doctor.diagnose_machine)
+app.command("jobs")(jobs.list_jobs)
 app.command("status")(status.show_status)
 app.command("logs")(logs.show_logs)
 app.command("checkpoint")(operations.save_checkpoint)

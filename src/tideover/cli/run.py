@@ -60,10 +60,14 @@ def run_program(
     time_scale: Annotated[
         float, create_option("X", parse_factor, "Divide the trace's times by X.")
     ] = 1.0,
+    is_detached: Annotated[
+        bool, typer.Option("--detach", help="Return once the ranks run, and leave the job running.")
+    ] = False,
 ) -> None:
     """Run a job on a cluster of processes on this machine. The same command resumes it."""
     from msgspec.structs import replace
 
+    from tideover.cli.detachment import detach_launcher
     from tideover.cli.summary_file import check_summary_file, write_summary_file
     from tideover.launcher.launcher import run_job
     from tideover.store.evidence import print_evidence_location
@@ -81,7 +85,9 @@ def run_program(
         time_scale=time_scale,
     )
     resume_command = format_resume_command(len(options.command))
-    result = run_job(replace(settings, node=replace(settings.node, resume_command=resume_command)))
+    observers = [detach_launcher(settings.node.job_name)] if is_detached else []
+    settings = replace(settings, node=replace(settings.node, resume_command=resume_command))
+    result = run_job(settings, observers)
     node, outcome = settings.node, result.outcome
     print_evidence_location(outcome, result.store, node.job_location)
     output_location = os.path.join(node.store_location, node.job_name, "output")

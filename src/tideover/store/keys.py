@@ -7,6 +7,9 @@ from tideover.errors import ConfigurationError, StoreError
 STAGING_DIRECTORY_NAME = ".tideover-staging"
 """Holds incomplete writes. No key contains this component and no listing shows it."""
 
+JOB_LIST_BUCKET = "-jobs"
+"""The file server lists its jobs as this bucket's directories. No job has this name."""
+
 _JOB_NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}")
 _INVALID_CHARACTER = re.compile(r"[\x00-\x1f\x7f\ud800-\udfff\ufffe\uffff]")
 
@@ -19,9 +22,14 @@ class KeyTooLongError(InvalidKeyError):
     """The key, with the job's prefix, exceeds the store's limit."""
 
 
+def is_job_name(name: str) -> bool:
+    """Return whether `name` is safe as a directory name and in a URL."""
+    return bool(_JOB_NAME.fullmatch(name))
+
+
 def validate_job_name(job_name: str) -> None:
-    """Raise `ConfigurationError` unless `job_name` is safe as a directory name and in a URL."""
-    if not _JOB_NAME.fullmatch(job_name):
+    """Raise `ConfigurationError` unless `is_job_name` accepts `job_name`."""
+    if not is_job_name(job_name):
         raise ConfigurationError(
             f"invalid job name {job_name!r}: use 1 to 128 ASCII letters, digits, '_', '-' and "
             "'.', and do not start with '-' or '.'"

@@ -8,7 +8,13 @@ from urllib.parse import urlsplit
 from tideover.errors import ConfigurationError
 from tideover.store.base import Store, refuse_rejected_requests
 from tideover.store.directory import DirectoryStore
-from tideover.store.keys import InvalidKeyError, normalize_prefix, validate_job_name
+from tideover.store.keys import (
+    JOB_LIST_BUCKET,
+    InvalidKeyError,
+    is_job_name,
+    normalize_prefix,
+    validate_job_name,
+)
 
 _EXPECTED_FORMS = "expected a directory, s3://BUCKET/PREFIX or http://HOST:PORT"
 
@@ -28,6 +34,7 @@ def open_store(
     (on the file server too), which can raise `StoreError`. Without it nothing is accessed, and a
     missing directory is a `StoreError` at the first request. An S3 prefix needs no creation.
     """
+    validate_job_name(job_name)
     store = _open_location(location, job_name, token)
     store.has_long_timeouts = has_long_timeouts
     if create:
@@ -35,8 +42,16 @@ def open_store(
     return store
 
 
+@refuse_rejected_requests()
+def list_job_names(location: str, token: str | None) -> list[str]:
+    """Return the names of the directories under `location` that a job could have."""
+    if is_directory_location(location) and not Path(location).expanduser().is_dir():
+        raise ConfigurationError(f"the store {location} does not exist; set --store")
+    return list(filter(is_job_name, _open_location(location, "", token).list_directories("")))
+
+
 def _open_location(location: str, job_name: str, token: str | None) -> Store:
-    validate_job_name(job_name)
+    """An empty `job_name` stands for the directory of all jobs, which can only be listed."""
     if not location.strip() or "\0" in location:
         raise _create_error(location, _EXPECTED_FORMS)
     if not is_directory_location(location):
@@ -87,7 +102,7 @@ def _open_bucket(location: str, job_name: str) -> Store:
 
     from tideover.store.bucket.store import BucketStore
 
-    return BucketStore(match[1], f"{prefix}/{job_name}" if prefix else job_name)
+    return BucketStore(match[1], "/".join(filter(None, (prefix, job_name))))
 
 
 def _open_file_server(location: str, job_name: str, token: str | None) -> Store:
@@ -109,7 +124,7 @@ def _open_file_server(location: str, job_name: str, token: str | None) -> Store:
 
     from tideover.store.file_server.client import FileServerStore
 
-    return FileServerStore(f"{url.scheme}://{url.netloc}", job_name, token)
+    return FileServerStore(f"{url.scheme}://{url.netloc}", job_name or JOB_LIST_BUCKET, token)
 
 
 def _create_error(location: str, reason: str) -> ConfigurationError:

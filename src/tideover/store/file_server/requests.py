@@ -24,7 +24,7 @@ from aiohttp import web
 from tideover.errors import ConfigurationError, StoreError
 from tideover.store.base import StoreFullError
 from tideover.store.commit_log import LOG_PREFIX
-from tideover.store.directory import MissingRootError, get_file_identity
+from tideover.store.directory import DirectoryStore, MissingRootError, get_file_identity
 from tideover.store.file_server.replies import Reply, ReplyLog
 from tideover.store.file_server.signature import NONCE_HEADER, AuthenticationError, verify_signature
 from tideover.store.file_server.storage import (
@@ -36,7 +36,7 @@ from tideover.store.file_server.storage import (
     get_etag,
     verify_digest,
 )
-from tideover.store.keys import InvalidKeyError
+from tideover.store.keys import JOB_LIST_BUCKET, InvalidKeyError, is_job_name
 from tideover.store.s3_settings import CREATE_JOB_KEY, SMALL_OBJECT_SIZE
 from tideover.store.throttle import FairThrottle
 
@@ -150,6 +150,12 @@ class RequestHandler:
         request = self._request
         job_name, key = _split_path(request.raw_path.partition("?")[0])
         self._is_small = _has_priority(key, request.content_length or 0)
+        if (request.method, job_name, key) == ("GET", JOB_LIST_BUCKET, ""):
+            names = await self._run(
+                lambda: DirectoryStore(self._state.directory).list_directories("")
+            )
+            prefixes = "".join(_format_prefix(f"{name}/") for name in filter(is_job_name, names))
+            return _create_document("ListBucketResult", prefixes)
         if job_name not in self._state.buckets:
             self._state.buckets[job_name] = Bucket(self._state.directory, job_name)
         bucket = self._state.buckets[job_name]
@@ -284,11 +290,7 @@ class RequestHandler:
         page = entries[:LIST_PAGE_SIZE]
         # The client's parser needs the elements of each name to be adjacent.
         elements = [_format_object(key, status) for key, status in page if status]
-        elements += [
-            f"<CommonPrefixes>{_format_elements(Prefix=key)}</CommonPrefixes>"
-            for key, status in page
-            if not status
-        ]
+        elements += [_format_prefix(key) for key, status in page if not status]
         if len(entries) > len(page):
             elements.append(
                 _format_elements(IsTruncated="true", NextContinuationToken=quote(page[-1][0]))
@@ -367,6 +369,10 @@ def _parse_range(header: str, size: int) -> tuple[int, int]:
         if start < end:
             return start, end
     raise RequestError(416, "InvalidRange", f"{header!r} is not a range within {size} bytes")
+
+
+def _format_prefix(key: str) -> str:
+    return f"<CommonPrefixes>{_format_elements(Prefix=key)}</CommonPrefixes>"
 
 
 def _format_elements(**texts: object) -> str:
