@@ -15,6 +15,7 @@ import tideover
 from tests.harness.driver import RANK_VARIABLES, JobDriver
 from tests.harness.loopback_s3 import S3Endpoint
 from tests.harness.sandbox_job import SandboxJob
+from tideover.native.build import build_libraries
 
 # No installation can remove these causes.
 HARDWARE_SKIP_REASONS = (
@@ -59,6 +60,7 @@ def pytest_configure(config):
     # Where PYTHONDONTWRITEBYTECODE is set, every command would compile the package again.
     if not hasattr(config, "workerinput"):
         compileall.compile_dir(Path(tideover.__file__).parent, quiet=1)
+        build_libraries()  # Inside a sandbox the package is read-only.
 
 
 def pytest_collection_finish():

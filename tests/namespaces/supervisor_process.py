@@ -13,10 +13,13 @@ from tests.filesystem.memory_storage import run_memory_server
 from tideover import image
 from tideover.errors import TideoverError
 from tideover.filesystem import kernel_protocol
+from tideover.paging.kernel.hashing import hash_page_range
 from tideover.sandbox.sandbox import enter_sandbox
 from tideover.support.address_space import get_first_runtime_descriptor
 from tideover.support.channel import create_socket_pair
 from tideover.tracing import safe_points
+from tideover.tracing.batch import CallBatch
+from tideover.tracing.stopped import run_batches
 
 FREEZE_TIMEOUT_SECONDS = 200
 PR_SET_DUMPABLE = 4
@@ -68,6 +71,19 @@ class Requests:
             pid: {tid: thread.save_context() for tid, thread in process.threads.items()}
             for pid, process in self._processes.items()
         }
+
+    def hash_pages(self, address, page_count):
+        """Return each frozen process's digests of a range, which all its threads compute."""
+        batches = {process: CallBatch() for process in self._processes.values()}
+        for batch in batches.values():
+            digests_address = batch.add_data(bytes(16 * page_count))
+            batch.add_function_call(hash_page_range, address, page_count, digests_address)
+        run_batches(
+            (thread, batch)
+            for process, batch in batches.items()
+            for thread in process.threads.values()
+        )
+        return [batch.get_data(digests_address, 16 * page_count) for batch in batches.values()]
 
     def thaw(self):
         self.tracer.thaw()

@@ -38,6 +38,7 @@ _AT_FDCWD, _AT_STATX_DONT_SYNC, _STATX_TYPE, _STATX_INO = -100, 0x4000, 0x1, 0x1
 _STATX_SIZE = 0x200
 _STATX_FIELDS = struct.Struct("28xH2xQ96xII112x")  # stx_mode, stx_ino and stx_dev of struct statx
 _STATX_BTIME, _STATX_BIRTH_TIME = 0x800, struct.Struct("I76xqI164x")  # stx_mask and stx_btime
+_VECTOR = struct.Struct("QQ")  # struct iovec
 _MFD_CLOEXEC, _PR_SET_CHILD_SUBREAPER = 1, 36
 
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -154,12 +155,19 @@ def transfer_memory(
 
 def read_memory(pid: int, address: int, size: int) -> bytes:
     """Return `size` bytes at `address` of `pid`, which must be readable there."""
-    buffer = ctypes.create_string_buffer(size)
-    transfer_memory(Call.PROCESS_VM_READV, pid, ctypes.addressof(buffer), [(address, size)])
-    return buffer.raw
+    buffer = bytearray(size)
+    _transfer_buffer(Call.PROCESS_VM_READV, pid, buffer, address)
+    return bytes(buffer)
 
 
 def write_memory(pid: int, address: int, data: bytes | bytearray | memoryview) -> None:
     """Write `data` at `address` of `pid`, which must be writable there."""
-    buffer = (ctypes.c_char * len(data)).from_buffer_copy(data)
-    transfer_memory(Call.PROCESS_VM_WRITEV, pid, ctypes.addressof(buffer), [(address, len(data))])
+    _transfer_buffer(Call.PROCESS_VM_WRITEV, pid, bytearray(data), address)
+
+
+def _transfer_buffer(call: Call, pid: int, buffer: bytearray, address: int) -> None:
+    if size := len(buffer):
+        local_address = get_address(buffer)
+        local, remote = _VECTOR.pack(local_address, size), _VECTOR.pack(address, size)
+        if _system_call(call, pid, local, 1, remote, 1, 0) != size:  # It is large, or invalid.
+            transfer_memory(call, pid, local_address, [(address, size)])

@@ -1,34 +1,52 @@
-"""System calls that a stopped thread executes without a stop between them."""
+"""System calls and native functions that a stopped thread executes without a stop between them."""
 
+import struct
+from collections.abc import Callable
+
+from tideover.native.functions import get_entry_symbol
+from tideover.paging.library import read_library_code
 from tideover.support.address_space import RUNTIME_ADDRESSES
 from tideover.support.libc import PAGE_SIZE, Call
 
-# One page of code, then the table of calls, then their data.
+# One page of code, the paging library, the table of calls, their data, and the threads' stacks.
 _CONTROL_END = RUNTIME_ADDRESSES.stop - (1 << 30)
 CONTROL_ADDRESSES = range(_CONTROL_END - (16 << 20), _CONTROL_END)
-TABLE_ADDRESS = CONTROL_ADDRESSES.start + PAGE_SIZE
+LIBRARY_ADDRESS = CONTROL_ADDRESSES.start + PAGE_SIZE
+TABLE_ADDRESS = CONTROL_ADDRESSES.start + (512 << 10)
 DATA_ADDRESS = CONTROL_ADDRESSES.start + (1 << 20)
+STACK_BYTES, STACK_COUNT = 32 << 10, 64
+DATA_END = CONTROL_ADDRESSES.stop - STACK_BYTES * STACK_COUNT
 MAX_CALL_COUNT = 4096
+RECORD = struct.Struct("8Q")  # A call's number, its six arguments and its result.
 # Ends a table. Linux does not implement it, and the seccomp filter reports it to the tracer.
 END_CALL = Call.TUXCALL
+_ALL_BITS = (1 << 64) - 1
 
 
 class CallBatch:
     """A list of calls, and the memory to which their arguments point.
 
     Attributes:
-        results: After `StoppedThread.run_batch`, each result, or the negated error number.
+        table: The `RECORD` of each call.
+        results: After the batch has run, each result, or the negated error number.
     """
 
     def __init__(self) -> None:
-        self.calls: list[tuple[int, ...]] = []
-        self.data = bytearray()
+        self.table, self.data = bytearray(), bytearray()
         self.results: list[int] = []
+        self.has_function_calls = False
+
+    def copy(self) -> "CallBatch":
+        """Return a batch with the same calls and data, for another thread."""
+        batch = CallBatch()
+        batch.table, batch.data = self.table.copy(), self.data.copy()
+        batch.has_function_calls = self.has_function_calls
+        return batch
 
     def add_data(self, data: bytes | bytearray | memoryview) -> int:
         """Return the address that `data` has in the thread. A zero byte follows it."""
         address = DATA_ADDRESS + len(self.data)
-        if address + len(data) + 8 > CONTROL_ADDRESSES.stop:
+        if address + len(data) + 8 > DATA_END:
             raise ValueError(f"a batch with {len(self.data)} bytes cannot take {len(data)} more")
         self.data += data
         self.data += bytes(8 - len(data) % 8)
@@ -37,8 +55,15 @@ class CallBatch:
     def add_call(self, number: int, *arguments: int | bytes) -> int:
         """Return the call's index in `results`. An argument of bytes is passed by address."""
         values = [self.add_data(item) if isinstance(item, bytes) else item for item in arguments]
-        self.calls.append((number, *values, *(0,) * (6 - len(values))))
-        return len(self.calls) - 1
+        padding = (0,) * (7 - len(values))
+        self.table += RECORD.pack(number, *(value & _ALL_BITS for value in values), *padding)
+        return len(self.table) // RECORD.size - 1
+
+    def add_function_call(self, function: Callable[..., int], *arguments: int | bytes) -> int:
+        """Like `add_call`, for a callback of the paging library. It has `STACK_BYTES` of stack."""
+        self.has_function_calls = True
+        offset = read_library_code().offsets[get_entry_symbol(function)]
+        return self.add_call(LIBRARY_ADDRESS + offset, *arguments)
 
     def get_data(self, address: int, size: int) -> bytes:
         """Return `size` bytes at an `address` from `add_data`, as the calls have left them."""

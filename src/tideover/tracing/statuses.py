@@ -5,6 +5,7 @@ import os
 import select
 import signal
 from collections import deque
+from collections.abc import Container
 
 from tideover.support.libc import open_signal_descriptor
 from tideover.tracing.ptrace import WAIT_ALL
@@ -41,14 +42,18 @@ class StatusQueue:
 
     def take_status(self, tid: int) -> int:
         """Wait for the next status of `tid`, and keep those of other threads in `entries`."""
+        return self.take_any_status((tid,))[1]
+
+    def take_any_status(self, tids: Container[int]) -> tuple[int, int]:
+        """Like `take_status` for the first of `tids` that has one. Return its id and the status."""
         for entry in self.entries:
-            if entry[0] == tid:
+            if entry[0] in tids:
                 self.entries.remove(entry)
-                return entry[1]
+                return entry
         # The death of a main thread is reported only after its other threads have been reaped.
-        while (entry := os.waitpid(-1, WAIT_ALL))[0] != tid:
+        while (entry := os.waitpid(-1, WAIT_ALL))[0] not in tids:
             self.entries.append(entry)
-        return entry[1]
+        return entry
 
     def is_unreaped(self, tid: int) -> bool:
         """Return whether `tid` is a child or tracee that still has a status to report."""

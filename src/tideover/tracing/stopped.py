@@ -4,10 +4,11 @@ import mmap
 import os
 import signal
 import struct
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from tideover.errors import RetryError
+from tideover.paging.library import read_library_code
 from tideover.support import libc, procfs
 from tideover.support.libc import PAGE_SIZE, Call
 from tideover.tracing import arch, ptrace
@@ -16,6 +17,9 @@ from tideover.tracing.batch import (
     DATA_ADDRESS,
     END_CALL,
     MAX_CALL_COUNT,
+    RECORD,
+    STACK_BYTES,
+    STACK_COUNT,
     TABLE_ADDRESS,
     CallBatch,
 )
@@ -30,7 +34,8 @@ _MAX_ERROR_NUMBER = 4095
 _MAP_NORESERVE, _MAP_FIXED_NOREPLACE = 0x4000, 0x100000
 _PR_SET_DUMPABLE = 4
 _THREAD_FLAGS = 0x50F00  # CLONE_VM, FS, FILES, SIGHAND, THREAD and SYSVSEM
-_RECORD = struct.Struct("8Q")
+_END_RECORD = RECORD.pack(END_CALL, *(0,) * 7)
+_MAX_TABLE_BYTES = MAX_CALL_COUNT * RECORD.size
 
 
 @dataclass
@@ -60,10 +65,13 @@ class StoppedThread:
         self.registers = ptrace.read_registers(self.tid)
         self._tracee, self._trees = tracee, process.trees
         self._signal_mask: int | None = None  # The program's, while all signals are blocked.
+        self._extended_state: bytes | None = None  # The program's, after a function call.
+        self._has_reached_end = False
         tracee.record_wait(self.registers)
 
     def get_extended_state(self) -> bytes:
-        return ptrace.read_extended_state(self.tid)
+        """Return the program's floating-point and vector registers."""
+        return self._extended_state or ptrace.read_extended_state(self.tid)
 
     def read_pending_signals(self, is_shared: bool) -> list[bytes]:
         """Return each siginfo_t of the program's in the thread's queue, or in its process's."""
@@ -90,12 +98,15 @@ class StoppedThread:
             instruction_pointer=context.instruction_pointer, **context.registers
         )
         ptrace.write_extended_state(self.tid, context.extended_state)
+        self._extended_state = None
         wait = context.wait
         self._tracee.wait = Wait(wait.deadline_ns, has_restart_block=False) if wait else None
 
     def write_context(self) -> None:
         """Give the program's registers and signal mask back to the thread, for the thaw."""
         ptrace.write_registers(self.tid, self.registers)
+        if self._extended_state is not None:
+            ptrace.write_extended_state(self.tid, self._extended_state)
         if self._signal_mask is not None:
             ptrace.write_signal_mask(self.tid, self._signal_mask)
 
@@ -107,28 +118,31 @@ class StoppedThread:
 
     def run_batch(self, batch: CallBatch, check: bool = True) -> None:
         """Run all calls of `batch`. With `check`, then raise `OSError` for the first failure."""
-        self.map_control_area()
+        run_batches([(self, batch)], check)
+
+    def start_table(self, stack_index: int, has_function_calls: bool) -> None:
+        """Let the thread execute the table of calls in its process. See `run_batches`."""
         self._block_signals()
-        libc.write_memory(self.tid, DATA_ADDRESS, batch.data)
-        batch.results = []
-        for start in range(0, len(batch.calls), MAX_CALL_COUNT):
-            calls = batch.calls[start : start + MAX_CALL_COUNT]
-            table = b"".join(_RECORD.pack(*(v & _ALL_BITS for v in call), 0) for call in calls)
-            libc.write_memory(self.tid, TABLE_ADDRESS, table + _RECORD.pack(END_CALL, *(0,) * 7))
-            registers = self.registers.prepare_batch(CONTROL_ADDRESSES.start, TABLE_ADDRESS)
-            ptrace.write_registers(self.tid, registers)
-            while (
-                self._run_to_stop(Request.CONT) >> 16 != Event.SECCOMP
-                or ptrace.read_registers(self.tid).call_number != END_CALL
-            ):
-                pass
-            self.run_to_event_stop()
-            table = libc.read_memory(self.tid, TABLE_ADDRESS, len(table))
-            batch.results += memoryview(table).cast("q")[7::8]
-        batch.data = bytearray(libc.read_memory(self.tid, DATA_ADDRESS, len(batch.data)))
-        for (number, *arguments), result in zip(batch.calls, batch.results, strict=True):
-            if check:
-                self._check_result(number, arguments, result)
+        if has_function_calls:
+            self._extended_state = self.get_extended_state()
+        stack_end = CONTROL_ADDRESSES.stop - stack_index * STACK_BYTES
+        registers = self.registers.prepare_batch(CONTROL_ADDRESSES.start, TABLE_ADDRESS, stack_end)
+        ptrace.write_registers(self.tid, registers)
+        self._has_reached_end = False
+        ptrace.send_request(Request.CONT, self.tid)
+
+    def continue_table(self, status: int) -> bool:
+        """Handle a wait `status` after `start_table`. Return whether the thread has finished."""
+        if self._check_status(status):
+            self.process.owes_stop_signal = True
+        if self._has_reached_end and status >> 16 == Event.STOP:
+            return True
+        if not self._has_reached_end and status >> 16 == Event.SECCOMP:
+            self._has_reached_end = ptrace.read_registers(self.tid).call_number == END_CALL
+        if self._has_reached_end:  # As in `run_to_event_stop`.
+            self._tracee.interrupt()
+        ptrace.send_request(Request.CONT, self.tid)
+        return False
 
     def clone_process(self, flags: int) -> "StoppedProcess":
         """Call clone(2) with `flags`, and return the stopped child."""
@@ -155,9 +169,10 @@ class StoppedThread:
         flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _MAP_NORESERVE | _MAP_FIXED_NOREPLACE
         protection = mmap.PROT_READ | mmap.PROT_WRITE
         self._run_call_at(address, Call.MMAP, (start, size, protection, flags, -1, 0))
-        libc.write_memory(self.tid, start, arch.BATCH_CODE)
+        code = arch.BATCH_CODE.ljust(PAGE_SIZE, b"\0") + read_library_code().memory
+        libc.write_memory(self.tid, start, code)
         protection = mmap.PROT_READ | mmap.PROT_EXEC
-        self._run_call_at(address, Call.MPROTECT, (start, PAGE_SIZE, protection))
+        self._run_call_at(address, Call.MPROTECT, (start, TABLE_ADDRESS - start, protection))
 
     def run_to_event_stop(self) -> None:
         """Leave a stop within a system call, for the one before the delivery of signals."""
@@ -183,22 +198,28 @@ class StoppedThread:
                 if not -516 <= result <= -512:  # The kernel restarts such a call.
                     break
         self.run_to_event_stop()
-        return self._check_result(number, arguments, result)
+        return _check_result(self.tid, number, arguments, result)
 
     def _run_to_stop(self, request: Request) -> int:
         """Resume the thread with `request`, and return the wait status of its next stop."""
         ptrace.send_request(request, self.tid)
         status = self._trees.statuses.take_status(self.tid)
+        if self._check_status(status):
+            self.process.owes_stop_signal = True
+            _repeat_stop_signals([self.process])
+        return status
+
+    def _check_status(self, status: int) -> bool:
+        """Return whether the stop is for the program's SIGSTOP, which resuming discards."""
         if not os.WIFSTOPPED(status):
             self._trees.statuses.entries.append((self.tid, status))
             raise ProcessLookupError(f"thread {self.tid} ended with wait status {status:#x}")
         # Only SIGSTOP and faults pass the mask.
-        if status >> 8 < signal.NSIG and not is_from_outside(ptrace.read_signal_info(self.tid)):
-            if status >> 8 == signal.SIGSTOP:
-                os.kill(self.process.pid, signal.SIGSTOP)
-                raise RetryError(f"process {self.process.pid} is being stopped by SIGSTOP")
+        if status >> 8 >= signal.NSIG or is_from_outside(ptrace.read_signal_info(self.tid)):
+            return False
+        if status >> 8 != signal.SIGSTOP:
             raise OSError(f"thread {self.tid} got signal {status >> 8} in an injected call")
-        return status
+        return True
 
     def _wait_for_clone(self, pid: int, tid: int) -> Tracee:
         if not os.WIFSTOPPED(status := self._trees.statuses.take_status(tid)):
@@ -207,11 +228,13 @@ class StoppedThread:
         tracee.is_held = True
         return tracee
 
-    def _check_result(self, number: int, arguments: Sequence[int], result: int) -> int:
-        if -_MAX_ERROR_NUMBER <= result < 0:
-            call = f"{Call(number).name.lower()}({', '.join(map(hex, arguments))})"
-            raise OSError(-result, f"{call} in thread {self.tid}: {os.strerror(-result)}")
-        return result
+
+def _check_result(tid: int, number: int, arguments: Sequence[int], result: int) -> int:
+    if -_MAX_ERROR_NUMBER <= result < 0:
+        name = "a native function" if number in CONTROL_ADDRESSES else Call(number).name.lower()
+        call = f"{name}({', '.join(map(hex, arguments))})"
+        raise OSError(-result, f"{call} in thread {tid}: {os.strerror(-result)}")
+    return result
 
 
 class StoppedProcess:
@@ -219,11 +242,13 @@ class StoppedProcess:
 
     Attributes:
         threads: By their ids. The main thread is the first.
+        owes_stop_signal: A running batch has discarded the program's SIGSTOP.
     """
 
     def __init__(self, trees: TracedTrees, tracees: Sequence[Tracee]) -> None:
         self.trees, self.pid = trees, tracees[0].pid
         self.threads = {tracee.tid: StoppedThread(self, tracee) for tracee in tracees}
+        self.owes_stop_signal = False
         trees.processes[self.pid] = self
 
     @property
@@ -265,3 +290,87 @@ class StoppedProcess:
         while os.WIFSTOPPED(status := self.trees.statuses.take_status(self.pid)):
             ptrace.send_request(Request.CONT, self.pid, 0, number if status >> 8 == number else 0)
         del self.trees.tracees[self.pid], self.trees.processes[self.pid]
+
+
+_Queue = dict[CallBatch, list[StoppedThread]]  # A process's batches, and the threads of each.
+_QueueRun = Iterator[list[StoppedThread]]
+
+
+def run_batches(pairs: Iterable[tuple[StoppedThread, CallBatch]], check: bool = True) -> None:
+    """Run each batch in its thread: in all processes at once, and within a process in order.
+
+    Up to `STACK_COUNT` threads of a process that get the same batch object run it together, and it
+    has the results of any of them. With `check`, then raise `OSError` for the first failed call.
+    """
+    queues: dict[StoppedProcess, _Queue] = {}
+    for thread, batch in pairs:
+        queues.setdefault(thread.process, {}).setdefault(batch, []).append(thread)
+    runs = [_run_queue(process, queue) for process, queue in queues.items()]
+    running: dict[int, tuple[StoppedThread, _QueueRun, set[int]]] = {}
+    errors: list[Exception] = []
+
+    def advance_run(run: _QueueRun) -> None:
+        tids: set[int] = set()
+        for thread in next(run, ()):
+            tids.add(thread.tid)
+            running[thread.tid] = thread, run, tids
+
+    # After an error the other processes finish, so that no thread is left running.
+    for run in runs:
+        try:
+            advance_run(run)
+        except (OSError, RetryError) as error:
+            errors.append(error)
+    while running:
+        tid, status = next(iter(queues)).trees.statuses.take_any_status(running)
+        thread, run, tids = running[tid]
+        try:
+            if thread.continue_table(status):
+                del running[tid]
+                tids.remove(tid)
+                if not tids:
+                    advance_run(run)
+        except (OSError, RetryError) as error:
+            running.pop(tid, None)
+            errors.append(error)
+    _repeat_stop_signals(queues)
+    if errors:
+        raise errors[0]
+    for queue in queues.values() if check else ():
+        for batch, threads in queue.items():
+            _check_results(batch, threads[0].tid)
+
+
+def _run_queue(process: StoppedProcess, queue: _Queue) -> _QueueRun:
+    """Yield the threads that have been started. Continue when they have all finished."""
+    for batch, threads in queue.items():
+        assert len(threads) <= STACK_COUNT
+        threads[0].map_control_area()
+        process.write_memory(DATA_ADDRESS, batch.data)
+        batch.results = []
+        for start in range(0, len(batch.table), _MAX_TABLE_BYTES):
+            table = batch.table[start : start + _MAX_TABLE_BYTES]
+            process.write_memory(TABLE_ADDRESS, table + _END_RECORD)
+            for stack_index, thread in enumerate(threads):
+                thread.start_table(stack_index, batch.has_function_calls)
+            yield threads
+            records = process.read_memory(TABLE_ADDRESS, len(table))
+            batch.results += memoryview(records).cast("q")[7::8]
+        batch.data = bytearray(process.read_memory(DATA_ADDRESS, len(batch.data)))
+
+
+def _repeat_stop_signals(processes: Iterable[StoppedProcess]) -> None:
+    """Send each SIGSTOP again that an injected call has discarded, and then raise `RetryError`."""
+    stopping = [process for process in processes if process.owes_stop_signal]
+    for process in stopping:
+        process.owes_stop_signal = False
+        os.kill(process.pid, signal.SIGSTOP)
+    if stopping:
+        raise RetryError(f"process {stopping[0].pid} is being stopped by SIGSTOP")
+
+
+def _check_results(batch: CallBatch, tid: int) -> None:
+    if min(batch.results, default=0) < 0:
+        pairs = zip(RECORD.iter_unpack(batch.table), batch.results, strict=True)
+        for (number, *arguments, _), result in pairs:
+            _check_result(tid, number, arguments, result)

@@ -10,7 +10,8 @@ EXTENDED_STATE_NOTE = 0x202  # NT_X86_XSTATE
 RED_ZONE_BYTES = 128
 SYSTEM_CALL_INSTRUCTION = b"\x0f\x05"
 
-# Executes the 64-byte records (number, 6 arguments, result) at %rbx. It uses no stack.
+# Executes the 64-byte records (number, 6 arguments, result) at %rbx. A number from 4096 on is the
+# address of a function. Only that uses the stack.
 BATCH_CODE = bytes.fromhex(
     "488b03"  # loop: mov (%rbx), %rax
     "488b7b08"  # mov 8(%rbx), %rdi
@@ -19,13 +20,19 @@ BATCH_CODE = bytes.fromhex(
     "4c8b5320"  # mov 32(%rbx), %r10
     "4c8b4328"  # mov 40(%rbx), %r8
     "4c8b4b30"  # mov 48(%rbx), %r9
+    "483d00100000"  # cmp $4096, %rax
+    "730c"  # jae function
     "0f05"  # syscall
-    "48894338"  # mov %rax, 56(%rbx)
+    "48894338"  # next: mov %rax, 56(%rbx)
     "4883c340"  # add $64, %rbx
-    "ebd9"  # jmp loop
+    "ebd1"  # jmp loop
+    "4c89d1"  # function: mov %r10, %rcx
+    "ffd0"  # call *%rax
+    "ebef"  # jmp next
 )
 BATCH_SYSTEM_CALL_OFFSET = BATCH_CODE.index(SYSTEM_CALL_INSTRUCTION)
 
+_MODE_FLAGS = 0x40500  # Of eflags: alignment checks, descending strings and single steps.
 _LAYOUT = struct.Struct("27q")
 _ARGUMENT_NAMES = ("rdi", "rsi", "rdx", "r10", "r8", "r9")
 
@@ -86,6 +93,12 @@ class Registers(NamedTuple):
         registers = self._replace(instruction_pointer=address, result=number, call_number=-1)
         return registers.replace_arguments(arguments)
 
-    def prepare_batch(self, code_address: int, table_address: int) -> Self:
+    def prepare_batch(self, code_address: int, table_address: int, stack_end: int) -> Self:
         """Return a copy that runs `BATCH_CODE` on the records at `table_address`."""
-        return self._replace(instruction_pointer=code_address, rbx=table_address, call_number=-1)
+        return self._replace(
+            instruction_pointer=code_address,
+            rbx=table_address,
+            call_number=-1,
+            stack_pointer=stack_end,
+            eflags=self.eflags & ~_MODE_FLAGS,
+        )
