@@ -312,6 +312,8 @@ class Agent:
                 await self._ranks.accept_rank_connection(connection, request)
             case requests.FileRequest():
                 await self._ranks.accept_file_connection(connection, request)
+            case requests.ShadowRequest():
+                self._ranks.accept_shadow_connection(connection, request)
             case requests.PiecesRequest():
                 await send_pieces(self._context, connection, request)
             case requests.StatusRequest():

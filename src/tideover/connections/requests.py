@@ -74,6 +74,14 @@ class FileRequest(Request, frozen=True):
     target_instance_id: str
 
 
+class ShadowRequest(Request, frozen=True):
+    """Answered by the log of `rank` since `checkpoint_id`, or with None by the file server's."""
+
+    instance_id: str
+    checkpoint_id: str
+    rank: int | None
+
+
 class PiecesRequest(Request, frozen=True):
     """Asks for one of the shares into which `split_parts` divides a bundle.
 
@@ -95,5 +103,6 @@ AnyRequest = (
     | LogBatchRequest
     | RankRequest
     | FileRequest
+    | ShadowRequest
     | PiecesRequest
 )

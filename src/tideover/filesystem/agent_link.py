@@ -39,6 +39,14 @@ class Server(Protocol):
 
     def detach(self) -> None: ...
 
+    def start_log(self) -> None: ...
+
+    def stop_log(self) -> None: ...
+
+    def start_shadow(self) -> None: ...
+
+    def add_log_connection(self, descriptor: int) -> None: ...
+
     def drop_connections(self, groups: tuple[int, ...]) -> None: ...
 
     def add_connection(
@@ -139,6 +147,15 @@ class AgentLink:
                         self._take_descriptor(),
                         message.is_outgoing,
                     )
+                case messages.StartLog():
+                    self._server.start_log()
+                case messages.StopLog():
+                    self._server.stop_log()
+                case messages.StartShadow():
+                    self._server.start_shadow()
+                    self._send(messages.Loaded())
+                case messages.AddLogConnection():
+                    self._server.add_log_connection(self._take_descriptor())
                 case messages.TakeSnapshot():
                     self._take_snapshot(message)
                 case messages.WritePiece():

@@ -41,6 +41,22 @@ class AddConnection(Message, frozen=True):
     is_outgoing: bool
 
 
+class StartLog(Message, frozen=True):
+    """The ranks are still frozen after a snapshot."""
+
+
+class StopLog(Message, frozen=True):
+    pass
+
+
+class StartShadow(Message, frozen=True):
+    """Serve the restored ranks without a peer, with the help of a log. Answered by `Loaded`."""
+
+
+class AddLogConnection(Message, frozen=True):
+    """Has the descriptor of a stream between a server and its shadow."""
+
+
 class TakeSnapshot(Message, frozen=True):
     """Answered by `SnapshotTaken` or `SnapshotRefused`. It replaces an unwritten snapshot."""
 
@@ -177,7 +193,18 @@ class Call(Message, frozen=True):
 
 
 ToServer = (
-    Load | Attach | Detach | DropConnections | AddConnection | TakeSnapshot | WritePiece | Reply
+    Load
+    | Attach
+    | Detach
+    | DropConnections
+    | AddConnection
+    | TakeSnapshot
+    | WritePiece
+    | StartLog
+    | StopLog
+    | StartShadow
+    | AddLogConnection
+    | Reply
 )
 ToAgent = (
     Loaded

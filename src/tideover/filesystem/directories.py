@@ -79,7 +79,7 @@ class Directories:
             async with self._lease_mutexes.hold(parent.inode):
                 if not await self._acquire_lease(parent.inode):
                     raise_errno(errno.EACCES)
-                self._store_entry((parent.inode, name), entry)
+                self.store_entry((parent.inode, name), entry)
         return None
 
     @remote
@@ -111,7 +111,7 @@ class Directories:
             entry = _REMOVED if await self._context.host.get_status(path) else None
         async with self._lease_mutexes.hold(parent.inode):
             await self._acquire_lease(parent.inode)
-            self._store_entry((parent.inode, name), entry)
+            self.store_entry((parent.inode, name), entry)
 
     @remote
     async def list_shard(self, directory: int) -> Listing:
@@ -157,7 +157,11 @@ class Directories:
             )
         return self._leases[directory]
 
-    def _store_entry(self, key: Name, entry: Entry | None) -> None:
+    def get_stored_entry(self, key: Name) -> Entry | None:
+        """Return this shard's entry. Its inode is 0 if it hides the host's."""
+        return self._entries.get(key)
+
+    def store_entry(self, key: Name, entry: Entry | None) -> None:
         directory, name = key
         if entry:
             self._entries[key] = entry

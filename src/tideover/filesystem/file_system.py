@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import socket
 from typing import Protocol
 
 from tideover.errors import ProgramError
@@ -22,6 +23,7 @@ from tideover.filesystem.namespace import Namespace, get_anchor_attributes
 from tideover.filesystem.orphans import OrphanCollector
 from tideover.filesystem.page_caches import PageCaches
 from tideover.filesystem.peers import PeerHost, Peers
+from tideover.filesystem.read_log import ReadLog, ReadReplay
 from tideover.filesystem.records import Placement
 from tideover.filesystem.references import FileReference
 from tideover.filesystem.settings import FileServerSettings
@@ -44,6 +46,8 @@ class FileSystem:
 
     def __init__(self, settings: FileServerSettings, fuse_descriptors: FuseDescriptors) -> None:
         self._settings, self._fuse_descriptors = settings, fuse_descriptors
+        self._log: ReadLog | None = None
+        self._replay: ReadReplay | None = None
 
     def connect_storage(self, storage: Storage) -> None:
         self._storage = storage
@@ -77,6 +81,7 @@ class FileSystem:
         directories, caches = Directories(context, inodes), PageCaches(context, inodes)
         namespace, locks = Namespace(context, inodes, directories), Locks(context)
         data = FileData(context, inodes, directories, caches)
+        self._inodes, self._directories = inodes, directories
         self._listings = Listings(context, inodes, directories)
         names = NameRequests(context, namespace, data, caches)
         FileRequests(context, names, namespace, data, caches, locks, self._listings)
@@ -100,11 +105,34 @@ class FileSystem:
         Raise `ProgramError` if the job has been stopped, so that no later checkpoint commits.
         A snapshot that `is_evidence` of that stop is never restored, and may have partial changes.
         """
+        assert self._replay is None
         if self._tasks.failure is not None and not is_evidence:
             raise ProgramError(self._tasks.failure)
         self._context.kernel.save_references(references)
         self._listings.drop_unreferenced({reference.inode for reference in references})
         return self._context.tables.save()
+
+    def start_log(self) -> None:
+        """Log what the ranks read, for a shadow that starts from the last snapshot."""
+        self.stop_log()
+        self._log = ReadLog(self._context, self._inodes)
+
+    def stop_log(self) -> None:
+        if self._log is not None:
+            self._log.close()
+        self._log = None
+
+    def start_shadow(self) -> None:
+        """Call no peer ever again. The restore has finished."""
+        self._replay = ReadReplay(self._context, self._inodes, self._directories)
+
+    def add_log_connection(self, descriptor: int) -> None:
+        """Take ownership of `descriptor`, a stream between a server and its shadow."""
+        connection = socket.socket(fileno=descriptor)
+        if log := self._replay or self._log:
+            self._tasks.start_task(log.connect(connection))
+        else:
+            connection.close()
 
     def attach(self, generation: Epoch) -> None:
         self._peers.set_generation(generation)

@@ -43,6 +43,30 @@ class Inodes:
         count = self.counters[name] = self.counters.get(name, 0) + 1
         return count
 
+    def get_next_inode(self) -> int:
+        """Return the number that a shared inode would get if it were created now."""
+        return self._context.placement.compute_new_inode(self.counters.get("inodes", 0) + 2, False)
+
+    def add_foreign_record(self, attributes: Attributes, name: Name | None) -> None:
+        """In a shadow, imitate the record of another group, unless there is one. Add `name`."""
+        if (record := self.records.get(attributes.inode)) is None:
+            record = self.records[attributes.inode] = Inode(
+                attributes.mode,
+                attributes.size,
+                attributes.atime_ns,
+                attributes.mtime_ns,
+                attributes.ctime_ns,
+                (),
+                attributes.link_target,
+                attributes.host_path,
+                holders=(self._context.placement.group,),
+                input_size=attributes.size if attributes.host_path else 0,
+                is_read_only=attributes.is_read_only,
+            )
+        if name and name not in record.names:
+            record.names += (name,)
+            self.orphans.discard(attributes.inode)
+
     def create_record(
         self, name: Name, mode: int, link_target: bytes, is_private_inode: bool
     ) -> Attributes:

@@ -83,6 +83,7 @@ class Peers:
 
     def __init__(self, group: int, host: PeerHost, tasks: TaskSet) -> None:
         self.is_serving = asyncio.Event()  # Incoming calls wait for it.
+        self.is_isolated = False  # A shadow stands in for all groups.
         self._group, self._host, self._tasks = group, host, tasks
         self._generation: Epoch | None = None
         self._endpoints: list[_Endpoint] = []
@@ -116,7 +117,7 @@ class Peers:
         **unused: Parameters.kwargs,
     ) -> Result:
         """Run `method` of the same service on `group`. Pass every argument, by position."""
-        if group == self._group:
+        if group == self._group or self.is_isolated:
             return await method(*arguments, **unused)
         endpoint = self._endpoints_by_method[method]
         reply = asyncio.get_running_loop().create_future()

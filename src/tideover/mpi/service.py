@@ -3,34 +3,34 @@
 import contextlib
 import functools
 import os
-import select
 import socket
 import struct
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
 
 from tideover.errors import CorruptDataError, ProgramError
 from tideover.mpi.data_plane.client import CLIENT_VERSION
+from tideover.mpi.data_plane.constants import STOP_REQUEST
+from tideover.mpi.hosting.events import EventSet
 from tideover.mpi.hosting.loader import read_engine_image
 from tideover.mpi.hosting.process import MESSAGE, Process
 from tideover.mpi.hosting.rank import Rank
+from tideover.mpi.hosting.receive_logs import GroupLog, LogReplayer, LogSender
 from tideover.mpi.hosting.saved_format import VERSION, SavedGroup, decode_group
 from tideover.mpi.interface import build as client_build
 from tideover.mpi.interface.installation import install_client
 from tideover.mpi.objects.control_plane import create_control_plane
 from tideover.mpi.settings import MpiHost, MpiSettings, MpiStatus
 from tideover.native import build
-from tideover.support.libc import Call, call_kernel
 from tideover.transport.shared_memory import GroupChannels
 
 # The client's version, its rank and the address of its variables.
 _GREETING = struct.Struct("<3q")
 _CREDENTIALS = struct.Struct("3i")
-_CLOCK_MONOTONIC = 1
 # No descriptor tells that a thread has left the engine, or that descriptors in flight have arrived.
-_RETRY_NANOSECONDS = 300_000
+_RETRY_SECONDS = 0.0003
 
 
 def build_libraries() -> None:
@@ -54,26 +54,23 @@ class MpiService:
         self._is_parking = self._owes_parked_report = False
         self._new_connections: set[socket.socket] = set()
         self._drained_sockets: set[socket.socket] | None = None
-        self._epoll = select.epoll()
-        self._handlers: dict[int, Callable[[], None]] = {}
-        flags = os.O_CLOEXEC | os.O_NONBLOCK
-        self._timer = call_kernel(Call.TIMERFD_CREATE, _CLOCK_MONOTONIC, flags)
-        self._watch(self._timer, self._handle_timer)
+        self._events = EventSet()
+        self._log = GroupLog(self._events)
+        self._replayers: dict[int, LogReplayer] = {}
+        self._stopping_ranks: set[Rank] = set()
         Path(settings.socket_path).unlink(missing_ok=True)
         self._listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         self._listener.bind(settings.socket_path)
         self._listener.listen(socket.SOMAXCONN)
         self._listener.setblocking(False)
-        self._watch(self._listener.fileno(), self._accept_connections)
+        self._events.watch(self._listener.fileno(), self._accept_connections)
 
     def fileno(self) -> int:
         """Readable when `handle_events` has work."""
-        return self._epoll.fileno()
+        return self._events.fileno()
 
     def handle_events(self) -> None:
-        for descriptor, _ in self._epoll.poll(0):
-            if handler := self._handlers.get(descriptor):
-                handler()
+        self._events.handle_events()
 
     def install_client(self, command: Sequence[str], directory: Path) -> None:
         self._variables = install_client(command, directory)
@@ -125,17 +122,34 @@ class MpiService:
     def park(self) -> None:
         """Make every thread leave the engine and wait in the client, and then report that."""
         self._is_parking = self._owes_parked_report = True
+        self._end_stopping()
         for process in self._iterate_processes():
             process.write_client("is_parked", 1)
         self.wake_ranks()
         self._start_timer()
+
+    def park_in_calls(self, timeout_seconds: float) -> None:
+        """Like `park`, but each rank first runs to a communicating call, where its log ends."""
+        self._is_parking, self._owes_parked_report = True, False
+        for rank, owner in self._list_engine_ranks():
+            if rank.is_finalized or timeout_seconds <= 0:
+                self._log.finish(rank.rank)
+            else:
+                self._stopping_ranks.add(rank)
+                owner.plane.is_stopping = 1
+        if self._stopping_ranks:
+            self._events.set_timer(self.park, timeout_seconds)
+            self.wake_ranks()
+        else:
+            self.park()
 
     def is_parked(self) -> bool:
         """Return whether no thread is in the engine or attaches it. Only a freeze makes it last."""
         self._accept_connections()
         clients = (process.read_client() for process in self._iterate_processes())
         is_entered = any(client is not None and client.entered_count for client in clients)
-        return self._is_parking and not is_entered and not self._new_connections
+        is_parking = self._is_parking and not self._stopping_ranks
+        return is_parking and not is_entered and not self._new_connections
 
     def start_drain(self) -> None:
         """Read the sockets for the ranks, which are parked for good, until `stop_drain`."""
@@ -146,11 +160,12 @@ class MpiService:
 
     def stop_drain(self) -> None:
         for connection in self._drained_sockets or ():
-            self._unwatch(connection)
+            self._events.unwatch(connection.fileno())
         self._drained_sockets = None
 
     def unpark(self) -> None:
         self.stop_drain()
+        self._end_stopping()
         for rank in self._ranks.values() if self._is_parking else ():
             rank.hand_over_backlogs()
         self._is_parking = self._owes_parked_report = False
@@ -185,30 +200,85 @@ class MpiService:
         for rank, saved_rank in zip(self._ranks.values(), saved.ranks, strict=True):
             rank.restore(saved_rank)
 
+    def start_log(self, capacity_bytes: int) -> None:
+        """Log what the ranks receive after the last `save`, in `capacity_bytes` for each."""
+        self.stop_log()
+        for rank, owner in self._list_engine_ranks():
+            self._log.senders[rank.rank] = LogSender(owner, capacity_bytes)
+
+    def stop_log(self) -> None:
+        self._log.stop()
+        self._start_timer()
+
+    def start_replay(self, steps: Sequence[int]) -> list[int]:
+        """Make shadows of the restored ranks that have initialised MPI, and return those.
+
+        `steps` has the step word of each rank of the group.
+        """
+        self._replayers = {
+            rank.rank: LogReplayer(owner, steps[rank.rank - self._settings.first_rank])
+            for rank, owner in self._list_engine_ranks()
+        }
+        return list(self._replayers)
+
+    def add_log_connection(self, rank: int, descriptor: int) -> None:
+        """Take ownership of `descriptor`, which connects `rank` to its shadow or its original."""
+        if replayer := self._replayers.get(rank):
+            replayer.connect(descriptor)
+        else:
+            self._log.add_connection(rank, descriptor)
+        self._flush_notices(self._ranks[rank])
+
+    def is_replay_finished(self) -> bool:
+        """Return whether each shadow has reached the end of its log."""
+        return all(replayer.is_at_end for replayer in self._replayers.values())
+
+    def measure_lag(self) -> float | None:
+        """Return the seconds by which the last shadow trails its original, once that is known."""
+        lags = [item.measure_lag() for item in self._replayers.values() if not item.is_at_end]
+        return None if None in lags else max(filter(None, lags), default=0.0)
+
     def close(self) -> None:
         """The ranks have ended, or are parked and get another service."""
+        self._log.stop()
         for rank in self._ranks.values():
             rank.close()
         for connection in (self._listener, *self._new_connections):
             connection.close()
         self._channels.close()
-        self._epoll.close()
-        os.close(self._timer)
+        self._events.close()
 
     def _iterate_processes(self) -> Iterator[Process]:
         return (process for rank in self._ranks.values() for process in rank.processes)
 
-    def _watch(self, descriptor: int, handler: Callable[[], None]) -> None:
-        if descriptor not in self._handlers:
-            self._epoll.register(descriptor, select.EPOLLIN)
-        self._handlers[descriptor] = handler
+    def _list_engine_ranks(self) -> list[tuple[Rank, Process]]:
+        """Return the running ranks that have initialised MPI, each with its owner."""
+        return [
+            (rank, rank.owner)
+            for rank in self._ranks.values()
+            if rank.owner and rank.is_initialized and rank.owner.read_client() is not None
+        ]
 
-    def _unwatch(self, connection: socket.socket) -> None:
-        self._epoll.unregister(connection)
-        del self._handlers[connection.fileno()]
+    def _handle_stop(self, rank: Rank, process: Process) -> None:
+        if rank in self._stopping_ranks:
+            process.write_client("is_parked", 1)
+            process.plane.is_stopping = 0
+            self._stopping_ranks.remove(rank)
+            self._log.finish(rank.rank)
+            if not self._stopping_ranks:
+                self.park()
+        process.send_reply()
+
+    def _end_stopping(self) -> None:
+        while self._stopping_ranks:
+            rank = self._stopping_ranks.pop()
+            assert rank.owner is not None
+            rank.owner.plane.is_stopping = 0
+            self._log.finish(rank.rank)
+        self._events.set_timer(self.park, 0)
 
     def _close_socket(self, connection: socket.socket) -> None:
-        self._unwatch(connection)
+        self._events.unwatch(connection.fileno())
         connection.close()
 
     def _watch_link(self, rank: Rank, connection: socket.socket) -> None:
@@ -216,21 +286,18 @@ class MpiService:
         assert drained_sockets is not None
 
         def drain_link() -> None:
-            if not rank.backlogs.drain_socket(connection):
+            if not rank.backlogs.drain_socket(connection, self._log.senders.get(rank.rank)):
                 drained_sockets.remove(connection)
-                self._unwatch(connection)
+                self._events.unwatch(connection.fileno())
                 self._host.report_link_lost(rank.rank, rank.backlogs.sockets[connection])
 
         drained_sockets.add(connection)
-        self._watch(connection.fileno(), drain_link)
+        self._events.watch(connection.fileno(), drain_link)
 
     def _start_timer(self) -> None:
-        times = struct.pack("4q", 0, 0, 0, _RETRY_NANOSECONDS)
-        call_kernel(Call.TIMERFD_SETTIME, self._timer, 0, times, None)
+        self._events.set_timer(self._handle_timer, _RETRY_SECONDS)
 
     def _handle_timer(self) -> None:
-        with contextlib.suppress(BlockingIOError):
-            os.read(self._timer, 8)
         for rank in self._ranks.values():
             self._flush_notices(rank)
         if self._owes_parked_report and self.is_parked():
@@ -249,7 +316,7 @@ class MpiService:
                 connection = self._listener.accept()[0]
                 connection.setblocking(False)
                 self._new_connections.add(connection)
-                self._watch(connection.fileno(), functools.partial(self._greet, connection))
+                self._events.watch(connection.fileno(), functools.partial(self._greet, connection))
 
     def _greet(self, connection: socket.socket) -> None:
         if (greeting := _receive_bytes(connection)) is None:
@@ -260,7 +327,7 @@ class MpiService:
         if (rank := self._ranks.get(rank_number)) is None:
             self._close_socket(connection)
             return
-        self._watch(connection.fileno(), functools.partial(self._close_socket, connection))
+        self._events.watch(connection.fileno(), functools.partial(self._close_socket, connection))
         option = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
         try:
             if version != CLIENT_VERSION:
@@ -271,7 +338,7 @@ class MpiService:
             process = rank.attach_process(_CREDENTIALS.unpack(option)[0], address, self._discard)
             process.control = connection
             process.write_client("is_parked", self._is_parking)
-            self._watch(connection.fileno(), functools.partial(self._serve, rank, process))
+            self._events.watch(connection.fileno(), functools.partial(self._serve, rank, process))
             socket.send_fds(
                 connection, [process.arena.encode_attachment()], [process.arena.descriptor]
             )
@@ -297,7 +364,11 @@ class MpiService:
             self._disconnect(process)
             return
         with contextlib.suppress(ProcessLookupError, ConnectionError):  # The process has ended.
-            rank.handle_message(process, *MESSAGE.unpack(message)[:2])
+            kind, argument, *_ = MESSAGE.unpack(message)
+            if kind == STOP_REQUEST:
+                self._handle_stop(rank, process)
+            else:
+                rank.handle_message(process, kind, argument)
         self._flush_notices(rank)
 
 

@@ -116,7 +116,13 @@ class AwaitBoundary(InstanceInstruction, frozen=True):
 
 
 class Freeze(InstanceInstruction, frozen=True):
-    """Stop the ranks where they are, flush their mappings and drain their links. `Frozen`."""
+    """Stop the ranks where they are, flush their mappings and drain their links. `Frozen`.
+
+    With `call_timeout_seconds`, each rank first has that long to reach an MPI call, and any log
+    ends there.
+    """
+
+    call_timeout_seconds: float | None = None
 
 
 class PauseLinks(InstanceInstruction, frozen=True):

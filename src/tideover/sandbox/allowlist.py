@@ -9,6 +9,7 @@ import socket
 import struct
 import time
 
+from tideover.sandbox.isolation import SOCKET_CALLS
 from tideover.sandbox.seccomp import ALLOW, FAIL, TRACE, Case, Comparison, Rule, compile_filter
 from tideover.support import procfs
 from tideover.support.libc import Call, read_memory
@@ -145,6 +146,9 @@ def create_filter(is_restored: bool, clock_cookie: int) -> bytes:
         rules |= dict.fromkeys(
             (*STATUS_CALLS, *LISTING_CALLS, *_parse_calls(names)), Rule(_OBSERVE)
         )
+        rules |= dict.fromkeys(SOCKET_CALLS, Rule(_OBSERVE))
+        families = _match_values(0, _SOCKET_FAMILIES, _OBSERVE)
+        rules[Call.SOCKET] = Rule(FAIL + errno.EAFNOSUPPORT, families)
         has_offsets = _match_values(5, (clock_cookie,), ALLOW)
         rules[Call.GETRUSAGE] = rules[Call.TIMES] = Rule(_OBSERVE, has_offsets)
         rules[Call.CLOCK_GETTIME] = Rule(ALLOW, has_offsets + rules[Call.CLOCK_NANOSLEEP].cases)

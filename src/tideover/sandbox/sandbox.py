@@ -19,11 +19,12 @@ import traceback
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from typing import NoReturn
 
-from tideover.errors import ConfigurationError
+from tideover.errors import ConfigurationError, ProgramError
 from tideover.filesystem.device import FuseDescriptors
-from tideover.sandbox import allowlist, confinement, mounts, namespaces
+from tideover.sandbox import allowlist, confinement, isolation, mounts, namespaces
 from tideover.sandbox.settings import SAVED_DIRECTORIES, SandboxSettings, is_below_any
 from tideover.support.libc import Call, call_kernel, open_signal_descriptor
+from tideover.tracing.arch import Registers
 from tideover.tracing.tracer import Tracer
 
 # Ends the sandbox. Unlike with SIGKILL, the keeper exits only after all other processes.
@@ -45,7 +46,8 @@ class Sandbox:
     """
 
     def __init__(self) -> None:
-        self.tracer = Tracer(allowlist.describe_refusal)
+        self.tracer = Tracer(self._describe_refusal)
+        self._is_isolated = False
         self.saved_directories = SAVED_DIRECTORIES
         cookie = self.tracer.clock_cookie
         self._filters = {item: allowlist.create_filter(item, cookie) for item in (False, True)}
@@ -74,6 +76,20 @@ class Sandbox:
                 raise ConfigurationError(f"cannot run {command[0]}: {error.strerror}") from None
 
         return self.tracer.start_process(execute)
+
+    def isolate_sockets(self) -> None:
+        """Refuse each call that may reach a socket outside. The processes are restored and frozen.
+
+        Raise `ProgramError` if they have such a socket.
+        """
+        self._is_isolated = True
+        if not isolation.has_isolated_sockets(self.tracer.list_pids()):
+            raise ProgramError("a rank has a network socket or a datagram socket")
+
+    def _describe_refusal(self, tid: int, registers: Registers, filter_data: int) -> str | None:
+        if self._is_isolated and not isolation.is_isolated_call(tid, registers):
+            return "uses a socket that may lead out of the sandbox"
+        return allowlist.describe_refusal(tid, registers, filter_data)
 
     def confine_process(self, is_restoring: bool = True) -> None:
         """Confine the calling child of the supervisor, which must be traced.

@@ -74,12 +74,16 @@ class GroupCut:
         if not self._trees.is_launched and self._words.limit > 0:
             self._trees.launch()
 
-    def start_freeze(self, cut_id: str) -> None:
+    def start_freeze(self, cut_id: str, call_timeout_seconds: float | None) -> None:
         """Paused threads must run to leave the engine."""
         self._cut_id, self.due_time = cut_id, time.monotonic() + PARK_TIMEOUT_SECONDS
         self._is_parking, self._is_parked = True, False
         self._owes_boundary = self._owes_pause = False
-        self._mpi.park()
+        if call_timeout_seconds is None:
+            self._mpi.park()
+        else:
+            self.due_time += call_timeout_seconds
+            self._mpi.park_in_calls(call_timeout_seconds)
         self._trees.thaw()
 
     def update(self, *, is_final: bool) -> None:

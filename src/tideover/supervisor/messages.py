@@ -81,6 +81,27 @@ class Freeze(Message, frozen=True):
     """Stop the ranks, flush their mappings and drain their links. `Frozen` events follow."""
 
     cut_id: str
+    call_timeout_seconds: float | None = None  # As in the instruction.
+
+
+class StartLog(Message, frozen=True):
+    """Log the inputs of the ranks, which are still frozen after a capture."""
+
+    rank_capacity_bytes: int
+
+
+class StopLog(Message, frozen=True):
+    """Discard the log."""
+
+
+class StartShadow(Message, frozen=True):
+    """Run the restored ranks on a log. `LagMeasured` events follow, and then `ReplayFinished`."""
+
+
+class AddLogConnection(Message, frozen=True):
+    """Descriptor: an authenticated TCP socket between `rank` and its shadow."""
+
+    rank: int
 
 
 class MeasurePieces(Message, frozen=True):
@@ -194,6 +215,16 @@ class CoresBound(Message, frozen=True):
     cpus: tuple[int, ...]
 
 
+class LagMeasured(Message, frozen=True):
+    """How far the last shadow trails its original, if that is known."""
+
+    seconds: float | None
+
+
+class ReplayFinished(Message, frozen=True):
+    """Each shadow waits at the end of its log."""
+
+
 class RankExited(Message, frozen=True):
     """The rank's process tree has ended without an error, now or before the restored checkpoint."""
 
@@ -211,6 +242,10 @@ ToSupervisor = (
     Start
     | Proceed
     | Freeze
+    | StartLog
+    | StopLog
+    | StartShadow
+    | AddLogConnection
     | MeasurePieces
     | WritePieces
     | SupplyStdin
@@ -228,6 +263,8 @@ Event = (
     | CoresBound
     | AtBoundary
     | Frozen
+    | LagMeasured
+    | ReplayFinished
     | RankExited
     | Failed
 )

@@ -24,6 +24,7 @@ from tideover.supervisor.blocked_calls import BlockedCalls
 from tideover.supervisor.cut import GroupCut
 from tideover.supervisor.pieces import GroupReader, GroupState
 from tideover.supervisor.ranks import RankTrees
+from tideover.supervisor.shadowing import GroupShadow
 from tideover.supervisor.words import StepWords
 from tideover.support.channel import receive_message, send_message
 from tideover.support.exits import describe_exit
@@ -60,6 +61,7 @@ class Supervisor:
         self._trees = RankTrees(settings, state, sandbox, self._mpi, self._words, self._send)
         self._cut = GroupCut(settings, self._trees, self._mpi, self._words, self._send)
         self._blocked_calls = BlockedCalls(self._mpi, self._send)
+        self._shadow = GroupShadow(sandbox, self._trees, self._mpi, self._send)
         self._reported_ranks: set[int] = set()
         self._change_count = 0
 
@@ -118,9 +120,11 @@ class Supervisor:
             due_time = min(
                 self._trees.binding.due_time, self._cut.due_time, self._blocked_calls.due_time
             )
+            due_time = min(due_time, self._shadow.due_time)
             timeout_seconds = None if due_time == math.inf else due_time - time.monotonic()
             for key, _ in selector.select(timeout_seconds):
                 handlers[key.fd]()
+            self._shadow.update()
             self._trees.binding.update()
             self._blocked_calls.update(is_frozen=self._trees.is_frozen)
             self._report_exits()
@@ -139,7 +143,16 @@ class Supervisor:
                 self._cut.proceed(is_paused=message.is_paused)
                 self._handle_processes()  # A freeze may have seen an exit.
             case messages.Freeze():
-                self._cut.start_freeze(message.cut_id)
+                self._cut.start_freeze(message.cut_id, message.call_timeout_seconds)
+            case messages.StartLog():
+                self._mpi.start_log(message.rank_capacity_bytes)
+            case messages.StopLog():
+                self._mpi.stop_log()
+            case messages.StartShadow():
+                self._shadow.start(self._words.get_steps())
+                self._cut.proceed(is_paused=False)
+            case messages.AddLogConnection():
+                self._mpi.add_log_connection(message.rank, descriptors[0])
             case messages.MeasurePieces():
                 self._send(self._cut.measure_pieces())
             case messages.WritePieces():

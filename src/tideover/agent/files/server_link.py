@@ -23,6 +23,7 @@ class ServerLink:
 
     Attributes:
         server_descriptor: The other end, which the creator must close.
+        requests: Executes the server's calls.
     """
 
     def __init__(
@@ -32,7 +33,7 @@ class ServerLink:
         handle_event: Callable[[messages.ToAgent], None],
     ) -> None:
         self._context = context
-        self._requests = requests
+        self.requests = requests
         self._handle_event = handle_event
         self._results: deque[asyncio.Future[Result | None]] = deque()
         self._calls: set[asyncio.Task[None]] = set()
@@ -81,7 +82,7 @@ class ServerLink:
 
     async def _answer(self, call: messages.Call) -> None:
         try:
-            data = await self._requests.execute(call.request)
+            data = await self.requests.execute(call.request)
         except TideoverError as error:
             self._handle_event(messages.Failed(str(error)))
         else:

@@ -102,6 +102,25 @@ class FileService:
             self._send(messages.DropConnections(moved_groups))
             self._close_connections(moved_groups)
 
+    def start_log(self) -> None:
+        """Log what the ranks read after the last snapshot."""
+        self._send(messages.StartLog())
+
+    def stop_log(self) -> None:
+        self._send(messages.StopLog())
+
+    async def start_shadow(self) -> bool:
+        """Keep the server from all peers, and its writes from the store. False if it has ended."""
+        if self._link is None:
+            return False
+        self._link.requests = StoreRequests(self._context, self._settings, is_shadow=True)
+        return await self._link.call(messages.StartShadow()) is not None
+
+    def add_log_connection(self, connection: socket.socket) -> None:
+        """The caller keeps `connection`, which leads to the server's shadow or its original."""
+        if self._link is not None:
+            self._link.send(messages.AddLogConnection(), [connection.fileno()])
+
     def is_expected(self, request: FileRequest) -> bool:
         """Return whether the request fits this instance's generation and routes."""
         route = self._plan.routes[request.source_group]
@@ -184,6 +203,8 @@ class FileService:
     def _handle_event(self, event: messages.ToAgent) -> None:
         assert self._link is not None
         match event:
+            case messages.Problem() if self._link.requests.is_shadow:
+                pass
             case messages.RequestConnection():
                 route = self._plan.routes[event.group]
                 # Without a route, the server asks again after the next `DropConnections`.

@@ -3,6 +3,8 @@
 import asyncio
 import functools
 import time
+from collections.abc import Iterable
+from typing import cast
 
 import msgspec
 
@@ -13,6 +15,7 @@ from tideover.filesystem import agent_messages as messages
 from tideover.filesystem.content.chunks import download_chunk, upload_chunk, verify_chunk
 from tideover.filesystem.inputs.registry import InputRegistry, list_inbox
 from tideover.filesystem.settings import FileServerSettings
+from tideover.store.base import Bytes, Store
 from tideover.store.commit_log import CommitLog
 
 FIRST_POLL_SECONDS = 0.02
@@ -32,19 +35,42 @@ class PollDelay:
         self._seconds = min(1.5 * self._seconds, self._max_seconds)
 
 
-class StoreRequests:
-    """The requests of one instance's servers."""
+class _DiscardingStore:
+    """The part of a store that the records of inputs need. It drops every write."""
 
-    def __init__(self, context: NodeContext, settings: FileServerSettings) -> None:
+    def __init__(self, store: Store) -> None:
+        self.get, self.get_stream = store.get, store.get_stream
+        self.get_size, self.list_keys = store.get_size, store.list_keys
+
+    def create(self, key: str, data: Bytes) -> bytes:
+        return bytes(data)
+
+    def put(self, key: str, data: Bytes) -> None:
+        pass
+
+    def sync_keys(self, keys: Iterable[str]) -> None:
+        pass
+
+
+class StoreRequests:
+    """The requests of one instance's servers. Those of a shadow change nothing in the store."""
+
+    def __init__(
+        self, context: NodeContext, settings: FileServerSettings, *, is_shadow: bool = False
+    ) -> None:
+        self.is_shadow = is_shadow
+        store = cast(Store, _DiscardingStore(context.store)) if is_shadow else context.store
         self._context = context
         self._settings = settings
         self._consume = functools.partial(consume_in_background, context.outbound)
         self._get_registry = functools.lru_cache(1)(
-            lambda scope: InputRegistry(context.store, settings, scope, self._consume)
+            lambda scope: InputRegistry(store, settings, scope, self._consume)
         )
 
     async def execute(self, request: messages.StoreRequest) -> bytes:
         """Return the reply, after any outage. A `TideoverError` must stop the job."""
+        if self.is_shadow and isinstance(request, messages.StoreChunk):
+            return b""
         if isinstance(request, messages.StartInputs):
             return b"%d" % await self._start_inputs()
         if isinstance(request, messages.HashInputs):

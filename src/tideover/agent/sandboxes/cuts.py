@@ -73,7 +73,7 @@ class SandboxCuts:
             case instructions.Freeze():
                 self._frozen_at, self._awaits_freeze = time.monotonic(), True
                 self._is_approaching = False
-                self._send(messages.Freeze(self._cut_id or ""))
+                self._send(messages.Freeze(self._cut_id or "", instruction.call_timeout_seconds))
             case instructions.EndCut():
                 cut_limit = limit.cut_limit if instruction.keeps_limit else NO_LIMIT
                 self.end_cut(is_held=instruction.is_held)

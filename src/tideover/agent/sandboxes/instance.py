@@ -19,6 +19,7 @@ from tideover.agent.sandboxes.incarnation import Incarnation
 from tideover.agent.sandboxes.link_messages import LinkLost
 from tideover.agent.sandboxes.rank import SandboxRank
 from tideover.agent.sandboxes.rank_links import RankLinks
+from tideover.agent.sandboxes.shadowing import Shadowing
 from tideover.agent.sandboxes.step_limit import StepLimit
 from tideover.agent.sandboxes.step_timer import StepTimer
 from tideover.agent.supervisor_messages import ErrorTextPrinted, LinesPrinted
@@ -60,6 +61,9 @@ class SandboxInstance:
         self.links = RankLinks(context, self.instance_id, self.ranks, plan)
         self.files = FileService(context, self.instance_id, self.group, plan, self._fail)
         self.cuts = SandboxCuts(context, self.instance_id, self.limit, self._send, self._fail)
+        self.shadowing = Shadowing(
+            context, self.instance_id, ranks, self.files, self._send, self._end_incarnation
+        )
         self._timer = StepTimer()
         self._generation = NO_EPOCH  # The last one that the ranks have run in.
         self._incarnation: Incarnation | None = None
@@ -82,15 +86,20 @@ class SandboxInstance:
         """Start to carry out an instruction."""
         tasks = self._context.tasks
         match instruction:
+            case instructions.Capture() | instructions.Resume() if self.shadowing.needs_load:
+                raise RuntimeError(f"{instruction} would use the state of a shadow")
             case instructions.Capture() if self._incarnation:
                 capture = Capture(
                     self._context, instruction, self.group, self._incarnation, self.files
                 )
                 self.cuts.start_capture(instruction, capture)
             case instructions.Load():
+                self.shadowing.needs_load = False
                 bundle = self._context.cache.pin((instruction.checkpoint_id, self.group))
                 self._load_task = tasks.start(self._load(bundle, self._end_incarnation()))
                 self._load_task.add_done_callback(lambda _: self._context.cache.unpin(bundle))
+            case instructions.ShadowInstruction():
+                self.shadowing.execute(instruction)
             case instructions.Resume():
                 self._resume(instruction.generation)
             case instructions.StopInstance():
@@ -149,6 +158,7 @@ class SandboxInstance:
             is_awaited=cuts.is_awaited or bool(self._incarnation and self._incarnation.is_awaited),
             traffic=self.links.measure_traffic() if is_stalled else (),
             step_count=limit.get_step_count(),
+            lag_seconds=self.shadowing.lag_seconds,
         )
 
     def _resume(self, generation: Epoch) -> None:
@@ -186,6 +196,7 @@ class SandboxInstance:
         self._context.cache.cores.set_cpus(self.instance_id, ())
         self.links.detach()
         self.files.detach()
+        self.shadowing.reset()
         return incarnation
 
     async def _load(self, bundle: Bundle, previous: Incarnation | None) -> None:
@@ -228,6 +239,8 @@ class SandboxInstance:
 
     def _handle_event(self, event: messages.Event) -> None:
         match event:
+            case _ if self.shadowing.is_shadow:
+                self.shadowing.handle_event(event)
             case messages.LinesRead():
                 self._print_lines(
                     LinesPrinted(event.rank, self._generation, event.first_index, event.lines)
@@ -278,7 +291,9 @@ class SandboxInstance:
         await run_in_thread(shutil.rmtree, self._directory, True)
 
     def _fail(self, failure: Failure) -> None:
-        if not (self._has_failed or self._is_stopped):
+        if self.shadowing.is_shadow:
+            self.shadowing.end_shadow(failure.message)
+        elif not (self._has_failed or self._is_stopped):
             self._has_failed = True
             step = get_step(min(self.limit.get_steps()))
             self._submit(events.InstanceFailed(self.instance_id, failure, step))

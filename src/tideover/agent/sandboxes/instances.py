@@ -14,6 +14,7 @@ from tideover.agent.supervisor_messages import ErrorTextPrinted, LinesPrinted
 from tideover.connections.requests import (
     FileRequest,
     RankRequest,
+    ShadowRequest,
 )
 from tideover.protocol import history, instructions
 from tideover.protocol.messages import BackgroundWork, Plan, PlanHeader, Progress
@@ -159,6 +160,13 @@ class Instances:
                     return
                 await self._changed.wait()
         connection.close()
+
+    def accept_shadow_connection(self, connection: socket.socket, request: ShadowRequest) -> None:
+        """Hand the connection to the log that it asks for."""
+        if instance := self.instances.get(request.instance_id):
+            instance.shadowing.accept(connection, request)
+        else:
+            connection.close()
 
     def _record_step(self, instance: SandboxInstance, progress: Progress) -> None:
         if instance.group != 0 or instance.links.generation is None:

@@ -17,7 +17,10 @@ from tideover.mpi.data_plane.constants import (
     CONNECTION_NOTICE,
     DOORBELL_NOTICE,
     DROP_NOTICE,
+    LOG_END_NOTICE,
+    LOG_NOTICE,
     MAPPING_NOTICE,
+    REPLAY_NOTICE,
     UNBLOCKED_REPORT,
 )
 from tideover.mpi.data_plane.state import Plane
@@ -31,8 +34,14 @@ from tideover.transport.engine.messaging import (
     drop_peer,
     read_backlogs,
 )
-from tideover.transport.engine.sockets import CONTROL_KEY, DOORBELL_KEY, watch_descriptor
-from tideover.transport.engine.state import Engine, Link
+from tideover.transport.engine.receive_log import free_log
+from tideover.transport.engine.sockets import (
+    CONTROL_KEY,
+    DOORBELL_KEY,
+    watch_arrivals,
+    watch_descriptor,
+)
+from tideover.transport.engine.state import Engine, Link, ReceiveLog
 
 MESSAGE_SIZE = 32
 _SOCKET_MESSAGE_SIZE = get_size(SocketMessage)
@@ -129,6 +138,13 @@ def handle_notices(plane: Plane) -> bool:
             add_socket(plane.engine, words[1], _move_descriptor(plane, descriptor))
         elif kind == DROP_NOTICE:
             _drop_connections(plane.engine, words[1])
+        elif kind == LOG_NOTICE:
+            ReceiveLog(words[1]).descriptor = _move_descriptor(plane, descriptor)
+        elif kind == LOG_END_NOTICE:
+            free_log(plane.engine, ReceiveLog(words[1]))
+        elif kind == REPLAY_NOTICE:
+            plane.replay.descriptor = _move_descriptor(plane, descriptor)
+            watch_arrivals(plane.engine, plane.replay.descriptor)
     if plane.engine.has_backlog:
         read_backlogs(plane.engine)
         withdraw_blocked_report(plane)

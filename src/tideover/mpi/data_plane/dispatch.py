@@ -68,6 +68,7 @@ from tideover.mpi.data_plane.reductions import (
     prepare_reduction,
     reduce_locally,
 )
+from tideover.mpi.data_plane.replay import consume_mark, is_marked, stop_in_call
 from tideover.mpi.data_plane.requests import (
     begin_collective,
     finish_orphans,
@@ -91,6 +92,7 @@ from tideover.native.functions import allocate_on_stack, callback, external, fen
 from tideover.native.heap import get_heap, select_heap
 from tideover.native.structures import Int32Array, Int64Array, get_size
 from tideover.protocol.steps import STEP_BIT_COUNT, STEP_COUNT_INDEX
+from tideover.transport.engine.receive_log import record_mark
 
 _WAIT_SIZE = get_size(Wait)
 _MUTEX_ATTRIBUTES_SIZE, _PTHREAD_MUTEX_ERRORCHECK = 8, 2
@@ -131,13 +133,39 @@ def enter_engine(call: Call) -> int:
     if call.stage != START_STAGE or not repeat_query(plane, call, route):
         plane.error, plane.error_communicator = 0, constants.COMM_SELF
         handle_notices(plane)
-        action = _continue_call(plane, call, route)
+        if plane.is_stopping or plane.engine.log or plane.replay:
+            action = _continue_shadowed_call(plane, call, route)
+        else:
+            action = _continue_call(plane, call, route)
         if route.kind == constants.ACCESS_ROUTE:
             finish_orphans_lazily(plane)
         elif plane.orphans:  # The call may have completed an epoch, whose results are then due.
             finish_orphans(plane)
         notify_sleepers(plane)
     libc.pthread_mutex_unlock(plane.mutex)
+    return action
+
+
+@native
+def _continue_shadowed_call(plane: Plane, call: Call, route: Route) -> int:
+    """Like `_continue_call`, for a rank that has a shadow or is one."""
+    if stop_in_call(plane, route):
+        return ENTER_AGAIN
+    action = _continue_call(plane, call, route)
+    if action != RETURN_RESULT or not is_marked(call, route):
+        return action
+    if plane.engine.log:
+        record_mark(plane.engine.log)
+    if plane.replay:
+        wait = Wait(allocate_on_stack(_WAIT_SIZE))
+        wait.idle_start_time, wait.is_draining, wait.is_expected = 0, False, True
+        notify_sleepers(plane)
+        while not plane.replay.mark_time:
+            if plane.client.is_parked:
+                call.stage = RETURN_STAGE
+                return ENTER_AGAIN
+            advance_wait(plane, call, wait)
+        consume_mark(plane.replay)
     return action
 
 
@@ -311,7 +339,7 @@ def _wait_for_call(plane: Plane, call: Call, route: Route, is_resumed: bool) -> 
             begin_callback(plane, call)
             action = RUN_CALLBACK
             break
-        if plane.client.is_parked:
+        if plane.client.is_parked or stop_in_call(plane, route):
             action = ENTER_AGAIN
             break
         wait.is_expected = call.stage == BOUNDARY_STAGE

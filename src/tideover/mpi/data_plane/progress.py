@@ -22,6 +22,7 @@ from tideover.mpi.data_plane.control import (
     withdraw_blocked_report,
 )
 from tideover.mpi.data_plane.reductions import combine_blocks
+from tideover.mpi.data_plane.replay import replay_records
 from tideover.mpi.data_plane.requests import finish_orphans_lazily, release_acknowledgements
 from tideover.mpi.data_plane.state import Plane
 from tideover.mpi.data_plane.window_targets import serve_windows
@@ -90,6 +91,8 @@ def serve_events(plane: Plane) -> bool:
 @native
 def _finish_poll(plane: Plane, has_moved: bool) -> bool:
     has_moved |= serve_events(plane)
+    if plane.replay:
+        has_moved |= replay_records(plane)
     has_moved |= serve_windows(plane)
     if has_moved:
         withdraw_blocked_report(plane)

@@ -160,6 +160,33 @@ class Buckets(Array[CacheEntry]):
     pass
 
 
+class Replay(Structure):
+    """A shadow's position in its original's log. Times are in nanoseconds.
+
+    Attributes:
+        start: With `end`, the unparsed part of `buffer`.
+        remaining_size: The bytes of `peer_rank` that the current record still has.
+        mark_time: That of the mark that is parsed and not consumed, or 0.
+        clock_offset: This rank's clock minus the original's.
+        lag: How long after the original the rank has consumed its last mark.
+        has_requested: It has asked for more records since the last ones arrived.
+    """
+
+    descriptor: int
+    buffer: int
+    start: int
+    end: int
+    peer_rank: int
+    remaining_size: int
+    mark_time: int
+    clock_offset: int
+    lag: int
+    has_lag: bool
+    has_start_time: bool
+    has_requested: bool
+    is_at_end: bool
+
+
 class Plane(Structure):
     """The data plane of one process.
 
@@ -168,6 +195,7 @@ class Plane(Structure):
         first_descriptor: The engine moves each of its descriptors to this number or above.
         notice_count: The notices that the supervisor has queued.
         wake_count: Rises when the supervisor has changed `limit`.
+        is_stopping: The rank asks to be parked in its present or its next communicating call.
         missing_key: What a `CACHE_REQUEST` asks for.
         orphans: Active requests that the program no longer has.
         callback_count: The requests with `needs_callback`.
@@ -195,6 +223,8 @@ class Plane(Structure):
     handled_notice_count: int
     wake_count: Atomic[int]
     handled_wake_count: int
+    is_stopping: Atomic[int]
+    replay: Replay
     buckets: Buckets
     missing_key: Inline[Key]
     requests: Requests

@@ -13,6 +13,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator
 
 from tideover.mpi.hosting.arena import store_bytes
+from tideover.mpi.hosting.receive_logs import LogSender
 from tideover.mpi.hosting.saving import iterate_peers, read_allocation, read_region
 from tideover.native import heap
 from tideover.transport.engine import rings
@@ -36,13 +37,15 @@ class Backlogs:
         self.sockets: dict[socket.socket, int] = {}
         self._drained_counts: Counter[int] = Counter()
 
-    def drain_socket(self, connection: socket.socket) -> bool:
-        """Read what has arrived. Return False if the connection has ended."""
+    def drain_socket(self, connection: socket.socket, log: LogSender | None) -> bool:
+        """Read what has arrived, and add it to `log`. Return False if the connection has ended."""
         peer_rank = self.sockets[connection]
         try:
             while data := connection.recv(_READ_SIZE, socket.MSG_DONTWAIT):
                 self.pending[peer_rank] += data
                 self._drained_counts[peer_rank] += len(data)
+                if log is not None:
+                    log.record_bytes(peer_rank, data)
         except OSError as error:
             return isinstance(error, BlockingIOError)
         return False

@@ -97,7 +97,7 @@ class Process:
 
     def _discard_notice(self) -> None:
         message, descriptor = self._notices.popleft()
-        if descriptor is not None and MESSAGE.unpack(message)[0] == CONNECTION_NOTICE:
+        if descriptor is not None and MESSAGE.unpack(message)[0] >= CONNECTION_NOTICE:
             os.close(descriptor)
 
     def close(self) -> None:

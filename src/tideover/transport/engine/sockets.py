@@ -1,7 +1,7 @@
 """Links through a stream socket: each message is its header, then its payload."""
 
 from errno import EAGAIN, EINTR
-from select import EPOLLIN, EPOLLOUT
+from select import EPOLLET, EPOLLIN, EPOLLOUT
 from socket import MSG_DONTWAIT, MSG_NOSIGNAL
 
 from tideover.native.functions import allocate_on_stack, copy_bytes, native
@@ -21,6 +21,7 @@ from tideover.native.libc import (
 from tideover.native.structures import Int32Array, Int64Array, get_size
 from tideover.transport.engine.matching import advance_message, begin_message, store_payload
 from tideover.transport.engine.operations import copy_header
+from tideover.transport.engine.receive_log import record_bytes
 from tideover.transport.engine.state import (
     HEADER_SIZE,
     LOST_LINK_EVENT,
@@ -35,6 +36,7 @@ STAGING_SIZE = 1 << 15
 # Up to this size, joining header and payload costs less than sendmsg.
 _JOIN_SIZE = 1 << 12
 _MESSAGE_SIZE = get_size(SocketMessage)
+_EDGE_MASK = EPOLLIN | EPOLLET
 _RECEIVE_FLAGS = int(MSG_DONTWAIT)
 _SEND_FLAGS = int(MSG_DONTWAIT | MSG_NOSIGNAL)
 # What the epoll set returns for the two descriptors that are no link.
@@ -48,7 +50,7 @@ def write_socket(engine: Engine, link: Link, header: Header, address: int, offse
     Nothing is written to a socket that is full or broken. A read finds a broken one.
     """
     if link.descriptor < 0:
-        return 0
+        return HEADER_SIZE + header.size - offset if engine.discards_sends else 0
     size = max(_send_message(engine, link.descriptor, header, address, offset), 0)
     link.peer.byte_balance += size
     return size
@@ -103,6 +105,8 @@ def read_socket(engine: Engine, link: Link) -> bool:
         return False
     link.peer.receive_link = link
     link.peer.byte_balance -= size
+    if engine.log:
+        record_bytes(engine.log, link.peer.rank, address, size)
     if message:
         advance_message(engine, stream, size)
     else:
@@ -135,6 +139,12 @@ def _control_epoll(engine: Engine, action: int, descriptor: int, key: int, mask:
 def watch_descriptor(engine: Engine, descriptor: int, key: int) -> None:
     """`key` is a link's address, `CONTROL_KEY` or `DOORBELL_KEY`."""
     _control_epoll(engine, EPOLL_CTL_ADD, descriptor, key, EPOLLIN)
+
+
+@native
+def watch_arrivals(engine: Engine, descriptor: int) -> None:
+    """Let new bytes end a sleep once, although they may stay unread."""
+    _control_epoll(engine, EPOLL_CTL_ADD, descriptor, DOORBELL_KEY, _EDGE_MASK)
 
 
 @native

@@ -290,6 +290,25 @@ class Error(Structure):
     expected: Inline[Header]
 
 
+class ReceiveLog(Structure):
+    """A ring of the records of `receive_log`. Counts never wrap.
+
+    Attributes:
+        lock: A `pthread_spinlock_t`, which the rank or the supervisor holds while it sends.
+        is_final: No more is recorded.
+        descriptor: The connection to the shadow, or -1.
+    """
+
+    ring: int
+    capacity: int
+    written_count: Atomic[int]
+    sent_count: Atomic[int]
+    lock: Inline[Word]
+    is_final: Atomic[int]
+    descriptor: int
+    next_send_time: int
+
+
 class Engine(Structure):
     """One rank's transport.
 
@@ -297,6 +316,7 @@ class Engine(Structure):
         finished_sends: Complete sends that no collective has started.
         acknowledgements: Sends that matching has created, and that are not yet started.
         has_backlog: A link has one.
+        discards_sends: The rank is a shadow, which has no sockets.
         ready: Collectives whose sends and receives have all completed.
         combining: Collectives that wait for the data plane to combine two blocks.
         recent_calls: The headers of the newest collective calls, for error messages.
@@ -307,6 +327,8 @@ class Engine(Structure):
     rank: int
     events: int
     has_backlog: bool
+    discards_sends: bool
+    log: ReceiveLog
     peers: Peers
     first_peer: Peer
     first_active_peer: Peer
