@@ -9,6 +9,7 @@ import pytest
 from tests.data_plane.harness import NO_LIMIT, MpiJob, run_ranks
 from tideover.errors import CorruptDataError
 from tideover.mpi.hosting.saved_format import VERSION, decode_group
+from tideover.mpi.service import MpiService
 
 PROGRAMS = Path(__file__).with_name("programs")
 
@@ -122,3 +123,28 @@ def test_state_of_another_version_or_layout_is_refused():
             job.services[0].restore(msgspec.msgpack.encode({"version": VERSION + 1}))
         with pytest.raises(CorruptDataError, match="is invalid"):
             job.services[0].restore(data[:-5])
+
+
+def test_only_the_links_to_a_replaced_group_are_drained():
+    with MpiJob([sys.executable, PROGRAMS / "busy_links.py"], 5, 2, limit=1) as job:
+        job.run_to_step(1)
+        job.set_limit(NO_LIMIT)
+        for index in range(18):
+            job.serve_once(0.03)
+            group, moving = index % 3, job.services[index % 3]
+            peers = [service for service in job.services if service is not moving]
+            moving.park_in_calls(60)
+            for service in peers:
+                service.park()
+            job.wait_until(lambda: all(service.is_parked() for service in job.services))
+            groups = {service: None if service is moving else [group] for service in job.services}
+            for service, drained_groups in groups.items():
+                service.start_drain(drained_groups)
+            job.wait_until(
+                lambda groups=groups: (
+                    not sum(map(MpiService.compute_balance, groups, groups.values()))
+                )
+            )
+            job.replace_groups([group])
+            job.unpark()
+        assert job.finish() == ["verified\n"] * 5

@@ -96,6 +96,13 @@ class Group:
         self.send_command(*command)
         return receive_result(self._commands)
 
+    def take_checkpoint(self):
+        """Save only this group."""
+        images = [rank.run("operations.capture_image(files)") for rank in self.ranks]
+        self.ranks[0].run("references.prepare_snapshot()")
+        references = [reference for image in images for reference in image.references]
+        return GroupCheckpoint(*self.run_command("save", references), images)
+
     def restore_ranks(self, images):
         for image in images:
             self.add_rank().run("files = operations.restore_image(image)", image=image)
@@ -152,7 +159,7 @@ class Job:
                 cwd=Path(__file__).parents[2],
                 pass_fds=[spawner_end.fileno()],
             )
-        self.groups = [self._start_group(index, None) for index in range(self.group_count)]
+        self.groups = [self.start_group(index, None) for index in range(self.group_count)]
         for group in self.groups:
             group.run_command("attach", self.generation)
             group.add_rank()
@@ -191,7 +198,7 @@ class Job:
                 group.kill()
             self._close_connections()
             self.generation = (1, 0, self.generation[2] + 1)
-            self.groups = [self._start_group(*item) for item in enumerate(checkpoint)]
+            self.groups = [self.start_group(*item) for item in enumerate(checkpoint)]
             for group, saved in zip(self.groups, checkpoint, strict=True):
                 group.restore_ranks(saved.rank_images)
             for group in self.groups:
@@ -203,7 +210,7 @@ class Job:
         with self._lock:
             self.groups[index].kill()
             self.break_connections(index)
-            replacement = self.groups[index] = self._start_group(index, checkpoint[index])
+            replacement = self.groups[index] = self.start_group(index, checkpoint[index])
             replacement.restore_ranks(checkpoint[index].rank_images)
             for group in self.groups:
                 group.run_command("drop_connections", (index,))
@@ -243,7 +250,7 @@ class Job:
             for end in self.connections.pop()[1:]:
                 end.close()
 
-    def _start_group(self, index, checkpoint):
+    def start_group(self, index, checkpoint):
         group = Group(self, index, checkpoint)
         self._threads.append(threading.Thread(target=self._serve_events, args=(group,)))
         self._threads[-1].start()

@@ -132,9 +132,15 @@ class MemoryStorage:
             group, generation, is_outgoing = arguments
             self._file_system.add_connection(group, generation, descriptors[0], is_outgoing)
             return
+        if name == "add_log_connection":
+            self._file_system.add_log_connection(descriptors[0])
+            return
         try:
             if name == "save":
                 result = self._file_system.save_metadata(*arguments), self.contents.blocks
+            elif name == "pause_requests":
+                self._file_system.pause_requests(lambda: send_object(self._commands, None))
+                return
             elif name == "fail_writes":
                 result, self.contents.write_error = None, OSError(*arguments, "injected")
             elif name == "measure_save":

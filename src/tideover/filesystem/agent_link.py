@@ -1,11 +1,13 @@
 """A file server's end of its channel to the agent. It loads and writes the files' piece."""
 
 import asyncio
+import functools
 import itertools
 import mmap
 import os
 import shutil
 import socket
+from collections.abc import Callable
 from typing import Protocol
 
 import msgspec
@@ -38,6 +40,10 @@ class Server(Protocol):
     def attach(self, generation: Epoch) -> None: ...
 
     def detach(self) -> None: ...
+
+    def pause_requests(self, report_paused: Callable[[], None]) -> None: ...
+
+    def resume_requests(self) -> None: ...
 
     def start_log(self) -> None: ...
 
@@ -147,6 +153,11 @@ class AgentLink:
                         self._take_descriptor(),
                         message.is_outgoing,
                     )
+                case messages.PauseRequests():
+                    report = messages.RequestsPaused(message.pause_id)
+                    self._server.pause_requests(functools.partial(self._send, report))
+                case messages.ResumeRequests():
+                    self._server.resume_requests()
                 case messages.StartLog():
                     self._server.start_log()
                 case messages.StopLog():

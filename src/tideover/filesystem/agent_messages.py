@@ -41,6 +41,16 @@ class AddConnection(Message, frozen=True):
     is_outgoing: bool
 
 
+class PauseRequests(Message, frozen=True):
+    """Start no request that may call a peer. `RequestsPaused` follows when none is running."""
+
+    pause_id: int
+
+
+class ResumeRequests(Message, frozen=True):
+    pass
+
+
 class StartLog(Message, frozen=True):
     """The ranks are still frozen after a snapshot."""
 
@@ -96,6 +106,10 @@ class SnapshotRefused(Message, frozen=True):
 
 class PieceWritten(Message, frozen=True):
     byte_count: int
+
+
+class RequestsPaused(Message, frozen=True):
+    pause_id: int
 
 
 class RequestConnection(Message, frozen=True):
@@ -200,6 +214,8 @@ ToServer = (
     | AddConnection
     | TakeSnapshot
     | WritePiece
+    | PauseRequests
+    | ResumeRequests
     | StartLog
     | StopLog
     | StartShadow
@@ -211,6 +227,7 @@ ToAgent = (
     | SnapshotTaken
     | SnapshotRefused
     | PieceWritten
+    | RequestsPaused
     | RequestConnection
     | LinkLost
     | Failed

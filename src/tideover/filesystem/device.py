@@ -14,7 +14,9 @@ from tideover.filesystem.concurrency import TaskSet
 from tideover.filesystem.invalidations import InvalidationThreads
 from tideover.filesystem.kernel_protocol import InitFlag, Opcode
 from tideover.filesystem.node_ids import NodeIds
-from tideover.filesystem.records import PROGRAM_ERRORS, Name
+from tideover.filesystem.records import PROGRAM_ERRORS, Name, is_private
+from tideover.filesystem.references import INODE_NAME_PREFIX
+from tideover.filesystem.request_gate import RequestGate
 
 # The mounted connection, and an unused open of the device. Linux 6.1 clones the first into the
 # second only if both were opened in one user namespace.
@@ -40,11 +42,16 @@ class Request:
 Handler = Callable[[Request], bytes | Coroutine[Any, Any, bytes]]
 
 
+def _may_call_peers(request: Request) -> bool:
+    return not is_private(request.inode) or request.body.startswith(INODE_NAME_PREFIX)
+
+
 class FuseDevice:
     """`handlers` answer the requests. The kernel treats ENOSYS for `fsync` as a success."""
 
     def __init__(self, descriptors: FuseDescriptors, node_ids: NodeIds, tasks: TaskSet) -> None:
         self.handlers: dict[int, Handler] = {}
+        self.gate = RequestGate()
         self.can_map_direct_files = False
         self._descriptor, self._clone_descriptor = descriptors
         self._node_ids, self._tasks = node_ids, tasks
@@ -151,6 +158,8 @@ class FuseDevice:
             self._send_reply(unique, error.errno or errno.EACCES, b"")
         else:
             if not isinstance(result, bytes):
+                if opcode != Opcode.SETLKW and _may_call_peers(request):  # `Locks` has that gate.
+                    result = self.gate.run_request(result)
                 task = self._tasks.start_task(self._await_reply(unique, result))
                 if opcode == Opcode.WRITE and fuse.is_mapped_write(request.body):
                     self._mapped_writes.add(task)

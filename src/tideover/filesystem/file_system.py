@@ -3,6 +3,7 @@
 import asyncio
 import os
 import socket
+from collections.abc import Callable
 from typing import Protocol
 
 from tideover.errors import ProgramError
@@ -133,6 +134,13 @@ class FileSystem:
             self._tasks.start_task(log.connect(connection))
         else:
             connection.close()
+
+    def pause_requests(self, report_paused: Callable[[], None]) -> None:
+        """Start no request that may call a peer. Report when the running ones have ended."""
+        self._context.device.gate.close(report_paused)
+
+    def resume_requests(self) -> None:
+        self._context.device.gate.open()
 
     def attach(self, generation: Epoch) -> None:
         self._peers.set_generation(generation)

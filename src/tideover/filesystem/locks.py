@@ -108,7 +108,7 @@ class Locks:
     async def wait_for_lock(self, inode: int, request: Lock, interrupted: asyncio.Event) -> bool:
         """Return False if `interrupted` is set first. A waiter has no state to save."""
         delay_seconds = _MIN_POLL_SECONDS
-        while not await self.set_lock(inode, request):
+        while not await self._context.device.gate.run_request(self.set_lock(inode, request)):
             with contextlib.suppress(asyncio.TimeoutError):
                 await asyncio.wait_for(interrupted.wait(), delay_seconds)
             if interrupted.is_set():

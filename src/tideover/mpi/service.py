@@ -54,6 +54,7 @@ class MpiService:
         self._is_parking = self._owes_parked_report = False
         self._new_connections: set[socket.socket] = set()
         self._drained_sockets: set[socket.socket] | None = None
+        self._drained_groups: Collection[int] | None = None
         self._events = EventSet()
         self._log = GroupLog(self._events)
         self._replayers: dict[int, LogReplayer] = {}
@@ -111,10 +112,16 @@ class MpiService:
             return None
         return owner.pid, 1 + bool(owner.plane.window_count)
 
+    def compute_balance(self, groups: Collection[int] | None = None) -> int:
+        """Return the bytes written to `groups`, or to all, minus those read from them."""
+        is_counted = functools.partial(self._is_in_groups, groups)
+        ranks = self._ranks.values()
+        return sum(rank.backlogs.compute_balance(rank.engine, is_counted) for rank in ranks)
+
     def get_status(self) -> MpiStatus:
         ranks = self._ranks.values()
         return MpiStatus(
-            sum(rank.backlogs.compute_balance(rank.engine) for rank in ranks),
+            self.compute_balance(),
             tuple(rank.rank for rank in ranks if rank.is_initialized and not rank.is_finalized),
             next((f"Rank {rank.rank} has failed." for rank in ranks if rank.has_failed), None),
         )
@@ -151,9 +158,9 @@ class MpiService:
         is_parking = self._is_parking and not self._stopping_ranks
         return is_parking and not is_entered and not self._new_connections
 
-    def start_drain(self) -> None:
-        """Read the sockets for the ranks, which are parked for good, until `stop_drain`."""
-        self._drained_sockets = set()
+    def start_drain(self, groups: Collection[int] | None = None) -> None:
+        """Read the parked ranks' sockets to `groups`, or all, until `stop_drain`."""
+        self._drained_sockets, self._drained_groups = set(), groups
         for rank in self._ranks.values():
             for connection in rank.backlogs.sockets:
                 self._watch_link(rank, connection)
@@ -291,8 +298,12 @@ class MpiService:
                 self._events.unwatch(connection.fileno())
                 self._host.report_link_lost(rank.rank, rank.backlogs.sockets[connection])
 
-        drained_sockets.add(connection)
-        self._events.watch(connection.fileno(), drain_link)
+        if self._is_in_groups(self._drained_groups, rank.backlogs.sockets[connection]):
+            drained_sockets.add(connection)
+            self._events.watch(connection.fileno(), drain_link)
+
+    def _is_in_groups(self, groups: Collection[int] | None, rank: int) -> bool:
+        return groups is None or rank // self._settings.group_size in groups
 
     def _start_timer(self) -> None:
         self._events.set_timer(self._handle_timer, _RETRY_SECONDS)

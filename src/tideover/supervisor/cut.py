@@ -46,6 +46,11 @@ class GroupCut:
         self._capture: Capture | None = None
         self._writer: GroupWriter | None = None
 
+    @property
+    def is_parking(self) -> bool:
+        """Whether the ranks must stay outside the engine until `proceed`."""
+        return self._is_parking
+
     def note_boundary(self, rank: int, word: int) -> None:
         """The rank waits at the limit."""
         self._waiting_words[rank] = word

@@ -84,6 +84,17 @@ class Freeze(Message, frozen=True):
     call_timeout_seconds: float | None = None  # As in the instruction.
 
 
+class PauseLinks(Message, frozen=True):
+    """Park the ranks, and drain their links to `groups`. `LinksPaused` events follow."""
+
+    cut_id: str
+    groups: tuple[int, ...]
+
+
+class ResumeLinks(Message, frozen=True):
+    """End `PauseLinks`."""
+
+
 class StartLog(Message, frozen=True):
     """Log the inputs of the ranks, which are still frozen after a capture."""
 
@@ -158,6 +169,14 @@ class Frozen(Message, frozen=True):
 
     cut_id: str
     position: Position
+
+
+class LinksPaused(Message, frozen=True):
+    """Repeated whenever `byte_balance`, which counts only the paused links, changes."""
+
+    cut_id: str
+    byte_balance: int
+    obstacle: str | None = None
 
 
 class PiecesMeasured(Message, frozen=True):
@@ -242,6 +261,8 @@ ToSupervisor = (
     Start
     | Proceed
     | Freeze
+    | PauseLinks
+    | ResumeLinks
     | StartLog
     | StopLog
     | StartShadow
@@ -263,6 +284,7 @@ Event = (
     | CoresBound
     | AtBoundary
     | Frozen
+    | LinksPaused
     | LagMeasured
     | ReplayFinished
     | RankExited

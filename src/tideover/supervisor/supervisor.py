@@ -22,6 +22,7 @@ from tideover.sandbox.sandbox import Sandbox
 from tideover.supervisor import messages
 from tideover.supervisor.blocked_calls import BlockedCalls
 from tideover.supervisor.cut import GroupCut
+from tideover.supervisor.link_pause import LinkPause
 from tideover.supervisor.pieces import GroupReader, GroupState
 from tideover.supervisor.ranks import RankTrees
 from tideover.supervisor.shadowing import GroupShadow
@@ -62,6 +63,7 @@ class Supervisor:
         self._cut = GroupCut(settings, self._trees, self._mpi, self._words, self._send)
         self._blocked_calls = BlockedCalls(self._mpi, self._send)
         self._shadow = GroupShadow(sandbox, self._trees, self._mpi, self._send)
+        self._link_pause = LinkPause(self._trees, self._mpi, self._send)
         self._reported_ranks: set[int] = set()
         self._change_count = 0
 
@@ -120,11 +122,18 @@ class Supervisor:
             due_time = min(
                 self._trees.binding.due_time, self._cut.due_time, self._blocked_calls.due_time
             )
-            due_time = min(due_time, self._shadow.due_time)
+            due_time = min(due_time, self._shadow.due_time, self._link_pause.due_time)
             timeout_seconds = None if due_time == math.inf else due_time - time.monotonic()
             for key, _ in selector.select(timeout_seconds):
                 handlers[key.fd]()
             self._shadow.update()
+            self._link_pause.update()
+            if self._link_pause.is_draining and self._tracer.fileno() in selector.get_map():
+                selector.unregister(self._tracer.fileno())
+            elif (
+                not self._link_pause.is_draining and self._tracer.fileno() not in selector.get_map()
+            ):
+                selector.register(self._tracer.fileno(), selectors.EVENT_READ)
             self._trees.binding.update()
             self._blocked_calls.update(is_frozen=self._trees.is_frozen)
             self._report_exits()
@@ -144,6 +153,11 @@ class Supervisor:
                 self._handle_processes()  # A freeze may have seen an exit.
             case messages.Freeze():
                 self._cut.start_freeze(message.cut_id, message.call_timeout_seconds)
+            case messages.PauseLinks():
+                self._link_pause.start(message)
+            case messages.ResumeLinks():
+                self._link_pause.end(keeps_parked=self._cut.is_parking)
+                self._handle_processes()
             case messages.StartLog():
                 self._mpi.start_log(message.rank_capacity_bytes)
             case messages.StopLog():
@@ -165,6 +179,8 @@ class Supervisor:
                 raise RuntimeError(f"the supervisor did not expect {message}")
 
     def _handle_processes(self) -> None:
+        if self._link_pause.is_draining:
+            return
         root_pids, first_rank = self._trees.root_pids, self._settings.first_rank
         for event in self._tracer.handle_events():
             if not isinstance(event, Exited):

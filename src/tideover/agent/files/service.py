@@ -50,6 +50,7 @@ class FileService:
         self._load_result: asyncio.Future[Result | None] | None = None
         self._generation: Epoch | None = None
         self._snapshot_lock = asyncio.Lock()
+        self._pause_id, self._is_paused = 0, asyncio.Event()
         # By group and direction. With them, only the loss of a node or a link ends a connection.
         self._connections: dict[tuple[int, bool], socket.socket] = {}
 
@@ -101,6 +102,16 @@ class FileService:
         if moved_groups := tuple(group for group, (old, new) in pairs if old != new):
             self._send(messages.DropConnections(moved_groups))
             self._close_connections(moved_groups)
+
+    async def pause_requests(self) -> None:
+        """Return when the server makes no call for its ranks, until `resume_requests`."""
+        self._pause_id += 1
+        self._is_paused.clear()
+        self._send(messages.PauseRequests(self._pause_id))
+        await self._is_paused.wait()
+
+    def resume_requests(self) -> None:
+        self._send(messages.ResumeRequests())
 
     def start_log(self) -> None:
         """Log what the ranks read after the last snapshot."""
@@ -205,6 +216,8 @@ class FileService:
         match event:
             case messages.Problem() if self._link.requests.is_shadow:
                 pass
+            case messages.RequestsPaused() if event.pause_id == self._pause_id:
+                self._is_paused.set()
             case messages.RequestConnection():
                 route = self._plan.routes[event.group]
                 # Without a route, the server asks again after the next `DropConnections`.

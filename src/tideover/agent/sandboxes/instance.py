@@ -17,6 +17,7 @@ from tideover.agent.sandboxes.cuts import SandboxCuts
 from tideover.agent.sandboxes.group_settings import create_group_settings
 from tideover.agent.sandboxes.incarnation import Incarnation
 from tideover.agent.sandboxes.link_messages import LinkLost
+from tideover.agent.sandboxes.link_pause import LinkPause
 from tideover.agent.sandboxes.rank import SandboxRank
 from tideover.agent.sandboxes.rank_links import RankLinks
 from tideover.agent.sandboxes.shadowing import Shadowing
@@ -64,6 +65,7 @@ class SandboxInstance:
         self.shadowing = Shadowing(
             context, self.instance_id, ranks, self.files, self._send, self._end_incarnation
         )
+        self.link_pause = LinkPause(context, self.instance_id, self.files, self._send)
         self._timer = StepTimer()
         self._generation = NO_EPOCH  # The last one that the ranks have run in.
         self._incarnation: Incarnation | None = None
@@ -98,6 +100,12 @@ class SandboxInstance:
                 bundle = self._context.cache.pin((instruction.checkpoint_id, self.group))
                 self._load_task = tasks.start(self._load(bundle, self._end_incarnation()))
                 self._load_task.add_done_callback(lambda _: self._context.cache.unpin(bundle))
+            case instructions.PauseLinks():
+                self.link_pause.start(instruction)
+            case instructions.Freeze() | instructions.EndCut(is_held=False):
+                self.link_pause.end()
+                self.links.reconnect()
+                self.cuts.execute(instruction)
             case instructions.ShadowInstruction():
                 self.shadowing.execute(instruction)
             case instructions.Resume():
@@ -154,8 +162,10 @@ class SandboxInstance:
             blocked_calls=tuple(calls[:MAX_REPORTED_CALLS]),
             block_count=self._block_count,
             is_at_limit=any(limit.is_delaying(words[rank]) for rank in ranks),
-            is_stopped=cuts.is_stopped,
-            is_awaited=cuts.is_awaited or bool(self._incarnation and self._incarnation.is_awaited),
+            is_stopped=cuts.is_stopped or self.link_pause.is_active,
+            is_awaited=cuts.is_awaited
+            or self.link_pause.is_awaited
+            or bool(self._incarnation and self._incarnation.is_awaited),
             traffic=self.links.measure_traffic() if is_stalled else (),
             step_count=limit.get_step_count(),
             lag_seconds=self.shadowing.lag_seconds,
@@ -171,6 +181,7 @@ class SandboxInstance:
             self.files.attach(generation)
         self._generation = generation
         self.links.reconnect()
+        self.link_pause.end()
         self.cuts.resume()
         self._report_end()
 
@@ -197,6 +208,7 @@ class SandboxInstance:
         self.links.detach()
         self.files.detach()
         self.shadowing.reset()
+        self.link_pause.end()
         return incarnation
 
     async def _load(self, bundle: Bundle, previous: Incarnation | None) -> None:
@@ -263,6 +275,8 @@ class SandboxInstance:
                 self._report_end()
             case messages.AtBoundary():
                 self.cuts.handle_boundary(event.words)
+            case messages.LinksPaused():
+                self.link_pause.handle_report(event)
             case messages.Frozen():
                 self.cuts.handle_frozen(event)
             case messages.Failed():

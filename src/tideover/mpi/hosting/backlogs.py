@@ -10,7 +10,7 @@ import mmap
 import socket
 import struct
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 
 from tideover.mpi.hosting.arena import store_bytes
 from tideover.mpi.hosting.receive_logs import LogSender
@@ -50,10 +50,13 @@ class Backlogs:
             return isinstance(error, BlockingIOError)
         return False
 
-    def compute_balance(self, engine: Engine | None) -> int:
-        """Return the bytes that have been written to the sockets, minus those read from them."""
+    def compute_balance(self, engine: Engine | None, is_counted: Callable[[int], bool]) -> int:
+        """Return the bytes written to the sockets, minus those read. `is_counted` selects peers."""
         peers = iterate_peers(engine) if engine else ()
-        return sum(peer.byte_balance for peer in peers) - self._drained_counts.total()
+        balance = sum(peer.byte_balance for peer in peers if is_counted(peer.rank))
+        return balance - sum(
+            size for rank, size in self._drained_counts.items() if is_counted(rank)
+        )
 
     def drop_sockets(self, peer_ranks: Collection[int], engine: Engine | None) -> None:
         """Close the drained sockets to `peer_ranks`, whose counts start again at 0."""
