@@ -21,6 +21,7 @@ from pathlib import Path
 
 from tests.filesystem.channel import receive_object, send_object
 from tests.filesystem.memory_storage import run_memory_server
+from tests.image.sections import create_sections
 from tideover import image
 from tideover.errors import RetryError, TideoverError
 from tideover.filesystem.settings import FileServerSettings
@@ -209,13 +210,11 @@ class Supervisor:
         snapshot = None
         if self._plan.has_file_server:
             snapshot = self._call_server("save", capture.file_references)
-        buffers = [memoryview(bytearray(bound)) for bound in capture.page_byte_bounds]
         with self._measure_duration("pages"):
-            sizes = capture.write_pages(buffers)
-        self._result.max_section_bytes = max(self._result.max_section_bytes, *sizes)
+            sections = create_sections(capture)
+        self._result.max_section_bytes = max(self._result.max_section_bytes, *map(len, sections))
         self._result.capture_count += 1
         self._read_outputs()
-        sections = [bytes(buffer[:size]) for buffer, size in zip(buffers, sizes, strict=True)]
         return Checkpoint(capture.encode(), sections, snapshot, remaining_count)
 
     @contextlib.contextmanager

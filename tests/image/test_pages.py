@@ -7,8 +7,9 @@ import xxhash
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
+from tests.image.sections import encode_section
 from tideover.checkpoint import pages
-from tideover.checkpoint.pages import PAGE_BYTES, PageReader, PageWriter
+from tideover.checkpoint.pages import PAGE_BYTES, PageReader
 from tideover.errors import CorruptDataError
 
 
@@ -17,16 +18,11 @@ def create_pages(values):
 
 
 def write_section(*parts):
-    page_count = sum(map(len, parts)) // PAGE_BYTES
-    buffer = memoryview(bytearray(b"\xee" * pages.compute_section_bound(page_count)))
-    writer = PageWriter(buffer)
-    for part in parts:
-
-        def read_into(view, offset, part=part):
-            view[:] = part[offset : offset + len(view)]
-
-        writer.add_pages(read_into, 0, len(part) // PAGE_BYTES)
-    return buffer[: writer.finish()]
+    data = b"".join(parts)
+    offsets = range(0, len(data), PAGE_BYTES)
+    return memoryview(
+        bytearray(encode_section([data[item : item + PAGE_BYTES] for item in offsets]))
+    )
 
 
 def read_pages(reader, first_page, page_count):
@@ -39,15 +35,13 @@ def read_pages(reader, first_page, page_count):
 
 @settings(deadline=None, max_examples=50, derandomize=True, suppress_health_check=list(HealthCheck))
 @given(st.lists(st.lists(st.integers(0, 6), max_size=20), max_size=4), st.integers(0, 300))
-def test_section_has_each_distinct_page_once_and_no_zero_page(lists, distinct_count):
+def test_reader_repeats_distinct_pages_and_fills_in_zero_pages(lists, distinct_count):
     lists = [*lists, range(distinct_count), *lists]
     parts = [create_pages(values) for values in lists]
     section, first_page = write_section(*parts), 0
     for values, part in zip(lists, parts, strict=True):
         assert read_pages(PageReader(section), first_page, len(values)) == part
         first_page += len(values)
-    stored_count = len({value for values in lists for value in values} - {0})
-    assert len(section) == stored_count * (PAGE_BYTES + 20) + first_page * 4 + 32
 
 
 def test_section_can_leave_out_a_page_that_a_store_has():

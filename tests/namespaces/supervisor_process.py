@@ -7,12 +7,16 @@ import select
 import socket
 import sys
 import time
+from unittest import mock
 
 from tests.filesystem.channel import receive_object, send_object
 from tests.filesystem.memory_storage import run_memory_server
+from tests.image.sections import RecordingStore, create_sections
 from tideover import image
 from tideover.errors import TideoverError
 from tideover.filesystem import kernel_protocol
+from tideover.image.contents import PlannedMemory
+from tideover.image.records import decode_image
 from tideover.paging.kernel.hashing import hash_page_range
 from tideover.sandbox.sandbox import enter_sandbox
 from tideover.support.address_space import get_first_runtime_descriptor
@@ -31,7 +35,7 @@ class Requests:
     def __init__(self, sandbox, streams, server, server_events):
         self.sandbox, self.tracer, self.events = sandbox, sandbox.tracer, []
         self._streams, self._server, self._processes = streams, server, {}
-        self._server_events = server_events
+        self._server_events, self._store = server_events, RecordingStore()
         self._context = image.ImageContext(
             sandbox.tracer,
             sandbox.confine_process,
@@ -93,10 +97,25 @@ class Requests:
         capture = image.inspect_trees(self._context, self._processes)
         capture.flush_mappings()
         snapshot = self._server and self._call_server("save", capture.file_references)
-        buffers = [memoryview(bytearray(bound)) for bound in capture.page_byte_bounds]
-        sizes = capture.write_pages(buffers)
-        sections = [bytes(buffer[:size]) for buffer, size in zip(buffers, sizes, strict=True)]
-        return capture.encode(), sections, snapshot
+        return capture.encode(), create_sections(capture), snapshot
+
+    def capture_range(self, address, page_count, extents):
+        """Capture one process. Return a range, the copied count, and if it wrote its own pages."""
+        capture = image.inspect_trees(self._context, self._processes)
+        convert = PlannedMemory.convert_to_copy
+        with mock.patch.object(
+            PlannedMemory, "convert_to_copy", autospec=True, side_effect=convert
+        ) as fallback:
+            (pages,) = self._store.write_pages(capture, extents)
+        (process,) = decode_image(capture.encode()).processes
+        indices = {
+            run.offset + 4096 * index: run.first_page + index
+            for area in process.state.address_space.areas
+            for run in area.pages
+            for index in range(run.page_count)
+        }
+        data = b"".join(pages[indices[address + 4096 * index]] for index in range(page_count))
+        return data, self._store.copied_count, not fallback.called
 
     def restore(self, metadata, sections):
         views = [memoryview(section) for section in sections]

@@ -2,8 +2,8 @@
 
 A section has, in this order and little-endian:
 
-- the stored pages, each distinct page once;
-- the XXH3-128 digest of each distinct page;
+- the stored pages;
+- XXH3-128 digests, of which a capture writes one for each page of the sequence;
 - for each digest the index of its stored page, or `ABSENT` if a page store has the page;
 - for each page of the sequence the index of its digest, or `ZERO_PAGE`;
 - the counts of stored pages, digests and pages of the sequence, and the magic.
@@ -12,7 +12,6 @@ So a page store can leave pages out, and no reference to the sequence changes.
 """
 
 import struct
-from array import array
 from collections.abc import Callable, Iterator
 
 from xxhash import xxh3_128_digest
@@ -26,55 +25,16 @@ MAGIC = b"TDPAGES\x03"  # The last byte is the format version.
 _INDEX_BYTES = 4
 _TRAILER = struct.Struct("<QQQ8s")
 _ZERO_DIGEST = xxh3_128_digest(bytes(PAGE_BYTES))
-_BLOCK_PAGE_COUNT = 128  # A block is hashed while it is in the L2 cache.
 
 
-def compute_section_bound(page_count: int) -> int:
-    """Return the largest size of a section for a sequence of `page_count` pages."""
-    return page_count * (PAGE_BYTES + DIGEST_BYTES + 2 * _INDEX_BYTES) + _TRAILER.size
+def compute_table_bytes(page_count: int) -> int:
+    """Return the size of a section without its stored pages, if each page has its own digest."""
+    return page_count * (DIGEST_BYTES + 2 * _INDEX_BYTES) + _TRAILER.size
 
 
-class PageWriter:
-    """Writes a section into `buffer`, which has at least `compute_section_bound` bytes."""
-
-    def __init__(self, buffer: memoryview) -> None:
-        self._buffer = buffer
-        self._indices = {_ZERO_DIGEST: ZERO_PAGE}
-        self._sequence = array("I")
-
-    def add_pages(
-        self, read_into: Callable[[memoryview, int], None], offset: int, page_count: int
-    ) -> None:
-        """Append `page_count` pages from `offset`. `read_into(view, offset)` fills a view."""
-        buffer, indices, append = self._buffer, self._indices, self._sequence.append
-        for first_page in range(0, page_count, _BLOCK_PAGE_COUNT):
-            stored_count = len(indices) - 1
-            start = stored_count * PAGE_BYTES
-            end = start + min(_BLOCK_PAGE_COUNT, page_count - first_page) * PAGE_BYTES
-            read_into(buffer[start:end], offset + first_page * PAGE_BYTES)
-            for source in range(start, end, PAGE_BYTES):
-                page = buffer[source : source + PAGE_BYTES]
-                index = indices.setdefault(xxh3_128_digest(page), stored_count)
-                append(index)
-                if index == stored_count:
-                    if (target := index * PAGE_BYTES) != source:
-                        buffer[target : target + PAGE_BYTES] = page
-                    stored_count += 1
-
-    def finish(self) -> int:
-        """Write the tables, and return the section's size."""
-        del self._indices[_ZERO_DIGEST]
-        count = len(self._indices)
-        offset = count * PAGE_BYTES
-        for table in (
-            b"".join(self._indices),
-            array("I", range(count)).tobytes(),
-            self._sequence.tobytes(),
-            _TRAILER.pack(count, count, len(self._sequence), MAGIC),
-        ):
-            self._buffer[offset : offset + len(table)] = table
-            offset += len(table)
-        return offset
+def encode_trailer(stored_count: int, page_count: int) -> bytes:
+    """Return the end of a section in which each page has its own digest."""
+    return _TRAILER.pack(stored_count, page_count, page_count, MAGIC)
 
 
 class PageReader:

@@ -14,6 +14,7 @@ from tideover.image.directories import save_directories
 from tideover.image.files import FileTable
 from tideover.image.hierarchy import read_last_pid, save_hierarchy
 from tideover.image.mappings import save_address_space
+from tideover.image.page_writing import SectionTarget, SectionWriter
 from tideover.image.records import (
     FORMAT_VERSION,
     Clocks,
@@ -35,22 +36,23 @@ class Capture:
 
     Attributes:
         file_references: Each file of the mount that is open, mapped, bound or a working directory.
-        page_byte_bounds: For each rank, an upper bound of its page section.
+        page_counts: For each rank, the length of its sequence of pages.
+        writer_counts: For each rank, how many extents can stay partly unused.
         metadata_byte_bound: An upper bound of the result of `encode`.
     """
 
     def __init__(
         self, context: ImageContext, image: Image, pages: PagePlan, undumpable: list[StoppedProcess]
     ) -> None:
-        self._has_file_server, self._undumpable = context.has_file_server, undumpable
+        self._has_file_server = context.has_file_server
         references = {
             index: file.reference
             for index, file in enumerate(image.files)
             if isinstance(file, MountFile)
         }
         self.file_references = list(references.values())
-        self.page_byte_bounds = pages.compute_byte_bounds()
-        self._pages, self._metadata = pages, encode_image(image)
+        self._writer, self._metadata = SectionWriter(pages, undumpable), encode_image(image)
+        self.page_counts, self.writer_counts = pages.page_counts, self._writer.writer_counts
         self.metadata_byte_bound = len(self._metadata)
         self._shared_inodes = {
             references[area.file].inode
@@ -68,10 +70,9 @@ class Capture:
         if self._has_file_server:
             prepare_snapshot()
 
-    def write_pages(self, buffers: Sequence[memoryview]) -> list[int]:
-        """Write each rank's page section into its buffer, and return the bytes used."""
-        with make_dumpable(self._undumpable):
-            return self._pages.write_sections(buffers)
+    def write_pages(self, targets: Sequence[SectionTarget]) -> list[int]:
+        """Write each rank's page section, and return their sizes."""
+        return self._writer.write_sections(targets)
 
     def encode(self) -> bytes:
         """Return the group's metadata."""

@@ -2,17 +2,20 @@
 
 import contextlib
 import errno
+import functools
 import os
 import re
+from array import array
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
-from tideover.checkpoint.pages import PAGE_BYTES, PageReader, PageWriter, compute_section_bound
+from tideover.checkpoint.pages import PAGE_BYTES, PageReader
 from tideover.errors import CorruptDataError
 from tideover.image.records import PageRun
 from tideover.support import procfs
 from tideover.support.alignment import round_up
 from tideover.support.libc import Call, get_address, transfer_memory
+from tideover.tracing.stopped import StoppedProcess
 
 Range = tuple[int, int]  # Start and end, in bytes.
 ReadInto = Callable[[memoryview, int], None]
@@ -22,46 +25,63 @@ _RESIDENCY_TABLE = bytes(value & 1 for value in range(256))
 
 
 @dataclass
-class _PlannedCopy:
+class PlannedCopy:
+    """Pages that the supervisor reads from `source`, at their offsets plus `shift`."""
+
     source: Source
     runs: list[PageRun]
-    shift: int
+    shift: int = 0
+
+
+@dataclass
+class PlannedMemory:
+    """Readable pages of a process. `runs` has each run's address, page count and first page."""
+
+    section: int
+    runs: "array[int]" = field(default_factory=lambda: array("q"))
+    page_count: int = 0
+
+    def convert_to_copy(self, pid: int) -> PlannedCopy:
+        triples = zip(self.runs[::3], self.runs[1::3], self.runs[2::3], strict=True)
+        runs = [PageRun(address, count, self.section, first) for address, count, first in triples]
+        return PlannedCopy(functools.partial(open_memory_source, pid), runs)
 
 
 class PagePlan:
     """The pages that each of `section_count` sections will hold. It keeps no descriptor open."""
 
     def __init__(self, section_count: int) -> None:
-        self._copies: list[list[_PlannedCopy]] = [[] for _ in range(section_count)]
-        self._page_counts = [0] * section_count
+        self.copies: list[list[PlannedCopy]] = [[] for _ in range(section_count)]
+        self.memories: dict[StoppedProcess, PlannedMemory] = {}
+        self.page_counts = [0] * section_count
 
     def add_ranges(
         self, section: int, source: Source, ranges: Iterable[Range], shift: int = 0
     ) -> list[PageRun]:
         """Plan a copy of the aligned `ranges`, which `source` has at their offsets plus `shift`."""
+        if runs := self._append_runs(section, ranges):
+            self.copies[section].append(PlannedCopy(source, runs, shift))
+        return runs
+
+    def add_memory(
+        self, section: int, process: StoppedProcess, ranges: Iterable[Range]
+    ) -> list[PageRun]:
+        """Plan a copy of aligned `ranges` that `process` can read without a signal."""
+        if (memory := self.memories.get(process)) is None:
+            memory = self.memories[process] = PlannedMemory(section)
+        runs = self._append_runs(section, ranges)
+        for run in runs:
+            memory.runs.extend((run.offset, run.page_count, run.first_page))
+            memory.page_count += run.page_count
+        return runs
+
+    def _append_runs(self, section: int, ranges: Iterable[Range]) -> list[PageRun]:
         runs = []
         for start, end in ranges:
             page_count = (end - start) // PAGE_BYTES
-            runs.append(PageRun(start, page_count, section, self._page_counts[section]))
-            self._page_counts[section] += page_count
-        if runs:
-            self._copies[section].append(_PlannedCopy(source, runs, shift))
+            runs.append(PageRun(start, page_count, section, self.page_counts[section]))
+            self.page_counts[section] += page_count
         return runs
-
-    def compute_byte_bounds(self) -> list[int]:
-        return [compute_section_bound(page_count) for page_count in self._page_counts]
-
-    def write_sections(self, buffers: Sequence[memoryview]) -> list[int]:
-        """Copy the planned pages, and return the bytes used of each buffer."""
-        byte_counts = []
-        for copies, buffer in zip(self._copies, buffers, strict=True):
-            writer = PageWriter(buffer)
-            for copy in copies:
-                with copy.source() as read_into:
-                    for run in copy.runs:
-                        writer.add_pages(read_into, run.offset + copy.shift, run.page_count)
-            byte_counts.append(writer.finish())
-        return byte_counts
 
 
 class PageSections:

@@ -11,7 +11,6 @@ from tideover.image.contents import (
     find_marked_ranges,
     find_shared_ranges,
     open_descriptor,
-    open_memory_source,
     open_protected_memory_source,
 )
 from tideover.image.errors import refuse_object
@@ -64,7 +63,9 @@ def save_address_space(inspected: InspectedProcess, inspection: Inspection) -> A
     ]
     digest_count = len(inspection.context.file_digests)
     auxiliary_vector = procfs.read_file(f"/proc/{pid}/auxv")
-    vdso = save_vdso(pid, inspected.label, mappings, auxiliary_vector, inspection.pages, section)
+    vdso = save_vdso(
+        inspected.process, inspected.label, mappings, auxiliary_vector, inspection.pages, section
+    )
     with open_descriptor(f"/proc/{pid}/pagemap", os.O_RDONLY) as page_map:
         areas = [
             _save_area(mapping, page_map, inspected, inspection)
@@ -111,10 +112,11 @@ def _save_area(
         ranges, area.offset = [(mapping.start, mapping.end)], 0
     elif mapping.anonymous_bytes:
         ranges, area.guards = _find_private_pages(page_map, mapping)
-    is_readable = protection & mmap.PROT_READ and not is_file_unreachable
-    open_source = open_memory_source if is_readable else open_protected_memory_source
-    source = functools.partial(open_source, inspected.pid)
-    area.pages = inspection.pages.add_ranges(inspected.section, source, ranges)
+    if protection & mmap.PROT_READ and not is_file_unreachable:
+        area.pages = inspection.pages.add_memory(inspected.section, inspected.process, ranges)
+    else:
+        source = functools.partial(open_protected_memory_source, inspected.pid)
+        area.pages = inspection.pages.add_ranges(inspected.section, source, ranges)
     return area
 
 

@@ -13,7 +13,7 @@ from collections.abc import Sequence
 
 from tideover.errors import RetryError
 from tideover.image import arch
-from tideover.image.contents import PagePlan, PageSections, open_descriptor, open_memory_source
+from tideover.image.contents import PagePlan, PageSections, open_descriptor
 from tideover.image.errors import RestoreError
 from tideover.image.records import Vdso
 from tideover.support.address_space import RUNTIME_ADDRESSES
@@ -37,7 +37,7 @@ def is_vdso_part(mapping: Mapping) -> bool:
 
 
 def save_vdso(
-    pid: int,
+    process: StoppedProcess,
     owner: str,
     mappings: Sequence[Mapping],
     auxiliary_vector: bytes,
@@ -49,8 +49,7 @@ def save_vdso(
     code = next((mapping for mapping in mappings if mapping.start == address), None)
     if code is None:
         raise RetryError(f"{owner} has moved or unmapped its vDSO")
-    source = functools.partial(open_memory_source, pid)
-    runs = pages.add_ranges(section, source, [(code.start, code.end)])
+    runs = pages.add_memory(section, process, [(code.start, code.end)])
     return Vdso(code.start, code.end - code.start, runs, _list_parts(mappings))
 
 

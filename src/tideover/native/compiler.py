@@ -25,6 +25,7 @@ _symbols: dict[Callable[..., Any], str] = {}
 
 
 def compile_library(description: build.Library, path: Path) -> None:
+    binding.initialize_native_asmparser()  # For inline assembly.
     _register_functions(description)
     indices = [index for index, item in enumerate(_symbols) if not _is_external(item)]
     texts = [_compile_function(indices[0])]  # The workers inherit numba's initialised state.

@@ -12,6 +12,7 @@ import msgspec
 from tideover.checkpoint.piece import PieceLabel, PieceReader, PieceWriter, compute_piece_bound
 from tideover.errors import CorruptDataError
 from tideover.image.capture import Capture
+from tideover.image.stored_sections import compute_stored_bounds, write_stored_sections
 from tideover.supervisor.messages import GroupSettings
 from tideover.supervisor.streams import LinePosition
 
@@ -40,7 +41,7 @@ class GroupWriter:
     def __init__(self, state: GroupState, capture: Capture | None, mpi_state: bytes) -> None:
         self._capture = capture
         self._sections = {"group": msgspec.msgpack.encode(state), "mpi": mpi_state}
-        first, *others = capture.page_byte_bounds if capture else [0] * len(state.steps)
+        first, *others = compute_stored_bounds(capture) if capture else [0] * len(state.steps)
         image_bytes = capture.metadata_byte_bound if capture else 0
         first_bound = compute_piece_bound(first, image_bytes, *map(len, self._sections.values()))
         self.byte_bounds = (first_bound, *map(compute_piece_bound, others))
@@ -54,7 +55,7 @@ class GroupWriter:
             for index, buffer in enumerate(_map_buffers(descriptors, self.byte_bounds))
         ]
         if self._capture:
-            byte_counts = self._capture.write_pages([item.get_free_space() for item in writers])
+            byte_counts = write_stored_sections(self._capture, descriptors)
             for writer, byte_count in zip(writers, byte_counts, strict=True):
                 writer.end_section("pages", byte_count)
             writers[0].add_section("image", self._capture.encode())

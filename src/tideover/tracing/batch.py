@@ -15,7 +15,7 @@ LIBRARY_ADDRESS = CONTROL_ADDRESSES.start + PAGE_SIZE
 TABLE_ADDRESS = CONTROL_ADDRESSES.start + (512 << 10)
 DATA_ADDRESS = CONTROL_ADDRESSES.start + (1 << 20)
 STACK_BYTES, STACK_COUNT = 32 << 10, 64
-DATA_END = CONTROL_ADDRESSES.stop - STACK_BYTES * STACK_COUNT
+MAX_DATA_BYTES = CONTROL_ADDRESSES.stop - STACK_BYTES * STACK_COUNT - DATA_ADDRESS
 MAX_CALL_COUNT = 4096
 RECORD = struct.Struct("8Q")  # A call's number, its six arguments and its result.
 # Ends a table. Linux does not implement it, and the seccomp filter reports it to the tracer.
@@ -46,7 +46,7 @@ class CallBatch:
     def add_data(self, data: bytes | bytearray | memoryview) -> int:
         """Return the address that `data` has in the thread. A zero byte follows it."""
         address = DATA_ADDRESS + len(self.data)
-        if address + len(data) + 8 > DATA_END:
+        if len(self.data) + len(data) + 8 > MAX_DATA_BYTES:
             raise ValueError(f"a batch with {len(self.data)} bytes cannot take {len(data)} more")
         self.data += data
         self.data += bytes(8 - len(data) % 8)
