@@ -9,8 +9,7 @@ from tideover.agent.memory import read_memory
 from tideover.protocol import history
 from tideover.protocol.coordinator.pacing import MIN_PACED_MEMBER_COUNT
 
-# A node copies its image of 24 MB twice a second.
-NODES_PER_CORE = 1
+NODES_PER_CORE = 8
 MAX_NODE_COUNT = 128
 # A node's processes and cache.
 BYTES_PER_NODE = 250_000_000
