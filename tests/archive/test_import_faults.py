@@ -66,6 +66,28 @@ def test_corrupt_chunk_of_the_source_is_never_imported(job):
     assert CommitLog(job.store).read(1) is None
 
 
+def test_damaged_import_never_becomes_a_start_from_step_0(job):
+    job.write_program(step_count=3)
+    assert job.start_model(*LAYOUT, "--job", "source").wait() == 0
+    job.write_program(setup="gate.pass_gate()", step_count=5)
+    intervals = ("--checkpoint-interval", "5m", "--store-interval", "1h")
+    options = (*LAYOUT, *intervals, "--restart-from", "source", "--failure-timeout", "2s")
+    job.start_model(*options)
+    job.wait_until(lambda: job.gates.arrivals, "the set-up")
+    job.kill_processes()
+    job.gates.release()
+    for path in job.store_path.glob("job/checkpoints/*/*/*.piece"):
+        path.write_bytes(b"damaged")
+
+    for _ in range(2):
+        launcher = job.start_model(*options)
+        assert launcher.wait() == 1
+        assert "from --restart-from has a valid copy left" in launcher.stderr
+    job.start_model(*options, "--fresh")
+    job.finish()
+    assert "resumed from step 3" in job.launcher.stderr
+
+
 def test_running_source_retires_the_checkpoint_during_the_import(job, monkeypatch):
     job.write_program(step_count=UNBOUNDED_STEP_COUNT)
     job.start_model(*LAYOUT, "--checkpoint-interval", "5m", "--store-interval", "1h")

@@ -206,7 +206,8 @@ def _join_job(
                 replace(settings, reduction_order=job.reduction_order),
                 None,
             )
-            settings = replace(settings, has_piped_stdin=job.has_piped_stdin)
+            parameters = replace(settings.parameters, has_origin=job.origin is not None)
+            settings = replace(settings, has_piped_stdin=job.has_piped_stdin, parameters=parameters)
             if is_supervised:
                 return store, job, apply_upgrade(settings, job), outcome
             tail = CommitLog(store).read_tail()

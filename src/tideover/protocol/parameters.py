@@ -14,6 +14,7 @@ class Parameters(RankLayout, frozen=True, kw_only=True):
     A group is one node's share of the ranks. Groups are placed and moved as a whole.
     """
 
+    has_origin: bool = False  # The job has imported its first commit.
     replica_count: int = 2
     checkpoint_interval_seconds: float | None = None
     store_interval_seconds: float | None = None

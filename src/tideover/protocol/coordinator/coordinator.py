@@ -132,7 +132,8 @@ class Coordinator:
             environment, log, inventory, reader, are_holders_gone=are_holders_gone
         )
         self._recovery = recovery = Recovery(
-            environment, members, log, rank_map, hosts, checkpoints, takeovers, restore_point
+            environment, members, log, rank_map, hosts, checkpoints, takeovers, restore_point,
+            termination,
         )  # fmt: skip
         self._loss_bound = loss_bound = LossBound(
             environment, members, log, redundancy, rank_map, checkpoints

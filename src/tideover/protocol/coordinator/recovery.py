@@ -16,8 +16,10 @@ from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.restore_point import RestorePoint
 from tideover.protocol.coordinator.takeovers import Takeovers
+from tideover.protocol.coordinator.termination import Termination
 from tideover.protocol.identifiers import parse_epoch
 from tideover.protocol.messages import NodeState, PlanHeader, Route
+from tideover.protocol.records import Outcome
 
 
 @dataclass(eq=False)
@@ -37,6 +39,7 @@ class Recovery:
     _checkpoints: Checkpoints
     _takeovers: Takeovers
     _restore_point: RestorePoint
+    _termination: Termination
     waiting_since: float | None = None
     interrupted_step: int = 0
     _kind: Literal["start", "rollback", "relaunch"] = "start"
@@ -153,6 +156,13 @@ class Recovery:
             return
         is_settled = self._checkpoints.attempt is None and self._restore_point.is_settled()
         commit = self._log.tail.newest_commit
+        if is_settled and commit is None and self._environment.parameters.has_origin:
+            message = (
+                "no checkpoint since the one from --restart-from has a valid copy left, and a "
+                "start from step 0 would give other results; add --fresh to import it again"
+            )
+            self._termination.end_job(Outcome("failed", message))
+            return
         if self._map.header.state == "restoring":
             if is_settled and commit is None:
                 self.relaunch("no checkpoint is committed")

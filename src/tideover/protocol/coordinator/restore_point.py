@@ -93,10 +93,9 @@ class RestorePoint:
             ]
             lost_part = f"ranks {', '.join(ranges[:8])}{', ...' if ranges[8:] else ''}"
         fallback, reason = record.newest_commit, f"no valid copy is left for {lost_part}"
-        self._environment.report_problem(
-            f"revoking the checkpoint of step {commit.step}: {reason}; "
-            f"the job continues from step {fallback.step if fallback else 0}"
-        )
+        if fallback or not self._environment.parameters.has_origin:
+            reason += f"; the job continues from step {fallback.step if fallback else 0}"
+        self._environment.report_problem(f"revoking the checkpoint of step {commit.step}: {reason}")
         self._log.append(record)
 
 
