@@ -2,8 +2,10 @@
 
 import contextlib
 import itertools
+import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
@@ -23,9 +25,11 @@ from tideover.archive.reader import CheckpointReader, StoredJob
 from tideover.cli.cluster_settings import create_cluster_settings
 from tideover.cli.options import JobOptions
 from tideover.errors import ConfigurationError, CorruptDataError, StoreError
+from tideover.filesystem.settings import IMPORT_DIRECTORY
+from tideover.job.records import STATE_NAME
 from tideover.launcher.preparation import discard_idle_job, prepare_job
 from tideover.protocol.instructions import ReadStore
-from tideover.protocol.records import Leader, Outcome
+from tideover.protocol.records import KeepPolicy, Leader, Outcome
 from tideover.store.checkpoints import CheckpointStore
 from tideover.store.commit_log import CommitLog
 from tideover.store.directory import DirectoryStore
@@ -73,10 +77,19 @@ def read_imported_files(name="new"):
 
 
 @pytest.fixture
-def expected(store_path):
+def expected(source_job, store_path):
+    """The files of an uninterrupted import, which has the source's output and states."""
     prepare_job(create_settings(job="reference"))
     files = read_imported_files("reference")
-    assert sum(path.endswith(b".npy") for path in files) == 6 * RANK_COUNT
+    arrays = {Path(os.fsdecode(path)).name: data for path, data in files.items() if b".npy" in path}
+    output = source_job.read_output().items()
+    # The source has written its final arrays after `job.run`.
+    assert arrays == {Path(path).name: data for path, data in output if "final_" not in path}
+    assert len(arrays) == 6 * RANK_COUNT
+    source = StoredJob("store", "source", None).open_checkpoint()
+    for rank in range(RANK_COUNT):
+        path = os.path.join(IMPORT_DIRECTORY, STATE_NAME.format(rank=rank))
+        assert files[os.fsencode(path)] == source.read_state(rank)
     return files
 
 
@@ -210,6 +223,26 @@ def test_chosen_checkpoint_is_part_of_the_origin():
     ]:
         with pytest.raises(ConfigurationError, match=message):
             prepare_job(create_settings(restart_from=origin))
+
+
+def test_earlier_kept_checkpoint_is_imported_and_no_other():
+    source = open_store("store", "kept", create=True)
+    create_job(source, RANK_COUNT)
+    for step in (10, 20, 30, 40, 50):
+        commit_states(source, step, [{"step": step}] * RANK_COUNT, keep=KeepPolicy(4))
+    listing = run_command("checkpoints", "--store", "store", "--job", "kept").splitlines()
+    assert [line.split()[-1] for line in listing[1:]] == [f"kept@{n}" for n in (50, 40, 30, 20)]
+
+    for _ in range(2):
+        _, tail = prepare_job(create_settings(restart_from="kept@20", is_state_only=True))
+        assert tail.newest_commit.step == 20
+    for origin, message in [
+        ("kept@10", "only of step 20, 30, 40 and 50"),
+        ("kept@30", "was not started with this --restart-from"),
+        ("kept", "was not started with this --restart-from"),
+    ]:
+        with pytest.raises(ConfigurationError, match=message):
+            prepare_job(create_settings(restart_from=origin, is_state_only=True))
 
 
 def test_reduction_order_is_inherited(monkeypatch):

@@ -15,6 +15,8 @@ from tests.harness.model import WAIT_FOR_GATE
 from tests.stencil.oracle import compute_expected_result
 from tideover import load_checkpoint
 from tideover.errors import ConfigurationError
+from tideover.store.commit_log import CommitLog
+from tideover.store.location import open_store
 
 pytestmark = pytest.mark.usefixtures("kernel_support")
 
@@ -181,6 +183,7 @@ def test_stencil_is_extended_from_a_kept_checkpoint_of_a_running_job(job):
     options = [*OPTIONS, "--restart-from", f"{JOB_NAME}@{step}"]
     files = run_job(job, "new", *options, *STENCIL, *arguments)
     assert files == compute_expected_result(2, arguments).output_files
+    assert CommitLog(open_store(str(job.store_path), "new")).read(1).newest_commit.step == step
 
 
 def test_other_variables_and_temporary_files_need_state_only(job):

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from tests.harness import gated_jobs as gated
-from tests.harness.commands import assert_equal_files
+from tests.harness.commands import PYTHON, assert_equal_files, read_files
 from tests.harness.mounts import UNSHARE, create_disk_prefix
 
 
@@ -63,13 +63,15 @@ def test_full_disk_fails_no_write(job):
     for agent in agents:
         with pytest.raises(OSError, match="No space left"):
             Path(f"/proc/{agent.pid}/root{directory}/filler").write_bytes(bytes(5 << 20))
-    job.assert_output(agents[0], expected)
+    for agent in agents:
+        job.assert_output(agent, expected)
 
 
 def test_files_in_the_launch_directory_outlive_their_node(job):
     """Each agent has a copy of the launch directory, at one path, which ends with the agent."""
     step = 'if step % 10 == 5: np.save(f"snapshot_{step}_{comm.rank}.npy", state["u"])'
     job.write_program(step=step, is_held=True)
+    expected = read_files(job.run_mpiexec(2, PYTHON, "model.py", 0))
     agents = []
     for index in range(3):
         directory = shutil.copytree(job.directory, job.root / f"disk{index}")
@@ -83,4 +85,7 @@ def test_files_in_the_launch_directory_outlive_their_node(job):
     job.gates.release()
     assert [agent.wait() for agent in agents] == [0, 0]
     names = {f"snapshot_{step}_{rank}.npy" for step in range(5, 200, 10) for rank in (0, 1)}
-    assert names <= job.read_output().keys()
+    files = job.read_output()
+    assert_equal_files(
+        {name: files.get(name) for name in names}, {name: expected[name] for name in names}
+    )

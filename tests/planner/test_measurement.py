@@ -59,6 +59,7 @@ def test_costs_and_reclaims_are_recovered_from_the_log(time_spread):
     assert values["restore_seconds"] < 0.1
     delayed = measure_world(world, delay_resumptions(world.entries, seconds=2))
     assert delayed["restore_seconds"] == pytest.approx(2, abs=1.5 * 2 * time_spread)
+    assert 0.5 < delayed["restore_seconds"] < 3
 
     without_steps = [item for item in world.entries if not isinstance(item, history.StepReached)]
     with pytest.raises(ConfigurationError, match="no measured costs yet"):
