@@ -1,6 +1,6 @@
 """Records what ranks send, receive, write and read under faults, and checks each promise.
 
-Each seed is one job of about two minutes, and selects the defaults. Exits with 1 on a violation.
+Each seed is one job of two to four minutes, and selects the defaults. Exits with 1 on a violation.
 """
 
 import argparse
@@ -16,11 +16,11 @@ from pathlib import Path
 from benchmarks.promise_audit import checks, history
 from benchmarks.promise_audit.falsifications import check_falsifications
 from benchmarks.promise_audit.recording import RecordedJob
-from benchmarks.promise_audit.scenarios import AgentScenario, LauncherScenario
+from benchmarks.promise_audit.scenarios import AgentScenario, IsolatedScenario, LauncherScenario
 from tests.harness.driver import JOB_NAME
 
 MODES = ("halo", "collective", "steps", "halo")
-SCENARIOS = {"run": LauncherScenario, "agents": AgentScenario}
+SCENARIOS = {"run": LauncherScenario, "isolated": IsolatedScenario, "agents": AgentScenario}
 MAX_PRINTED_COUNT = 10
 
 
@@ -65,7 +65,7 @@ def parse_arguments():
     parser.add_argument("--ranks-per-node", type=int, default=2)
     parser.add_argument("--seconds", type=float, default=60, help="the duration of the faults")
     seed = parser.parse_args().seed
-    scenario = "agents" if seed % 3 == 2 else "run"
+    scenario = list(SCENARIOS)[seed % 3]
     parser.set_defaults(mode=MODES[seed % 4], scenario=scenario, tight=seed % 5 == 4)
     return parser.parse_args()
 

@@ -8,7 +8,9 @@ program without faults.
 import zlib
 from collections import Counter, defaultdict
 
+from benchmarks.promise_audit import fault_checks
 from benchmarks.promise_audit.history import get_subject
+from benchmarks.promise_audit.line_checks import check_lines
 from benchmarks.promise_audit.tokens import expand_token, get_token_time
 
 # A `captured` event is recorded a little after the pause that it describes.
@@ -113,19 +115,6 @@ def check_published_tokens(record, operations, reports):
             yield f"output: {record.published_tokens[token]} has shown {token}, from no commit"
 
 
-def check_lines(record, reports):
-    expected = Counter(
-        f"rank {r['rank']} step {r['step']}" for r in reports if r["step"] is not None
-    )
-    for source, lines in (("standard output", record.lines), ("logs", record.logged_lines)):
-        if lines is None:
-            continue
-        if extra := Counter(lines) - expected:
-            yield f"lines: {source} has {extra.total()} extra lines, such as {next(iter(extra))}"
-        if (missing := expected - Counter(lines)) and not record.may_lack_lines:
-            yield f"lines: {source} lacks {missing.total()} lines, such as {next(iter(missing))}"
-
-
 def list_valid_commits(log):
     """Return the commits that no revocation has undone."""
     commits = {}
@@ -156,7 +145,7 @@ def list_first_undone_reports(record, reports):
 
 
 def check_rollbacks(record, reports):
-    """No work is undone that precedes a valid commit, or that overlaps an isolated notice."""
+    """No work is undone that precedes a valid commit."""
     capture_times = list_capture_times(record)
     restore_times = [
         event["time"]
@@ -170,11 +159,6 @@ def check_rollbacks(record, reports):
         for checkpoint_id, time in capture_times.items():
             if report["time"] < time < end_time:
                 yield f"P2: {subject} was undone, although commit {checkpoint_id} follows it"
-        if any(item["start"] < report["time"] < item["end"] for item in record.notices):
-            yield f"P4: {subject} was undone during an isolated notice"
-    for notice in record.notices:
-        if notice["ended_pids"]:
-            yield f"P5: the survivors {notice['ended_pids']} ended in a takeover"
 
 
 def check_record(record):
@@ -193,6 +177,9 @@ def check_record(record):
         *check_published_tokens(record, operations, reports),
         *check_lines(record, reports),
         *check_rollbacks(record, reports),
+        *fault_checks.check_isolated_faults(record),
+        *fault_checks.check_statuses(record),
+        *fault_checks.check_restarts(record),
     ]
 
 
@@ -203,7 +190,14 @@ def count_coverage(record):
     counts = Counter({kind: counts[kind] for kind in ("receive", "read", "swap")})
     counts["undone_reports"] = len(record.reports) - len(reports)
     counts["published_tokens"] = len(record.published_tokens)
-    counts["isolated_notices"] = len(record.notices)
+    counts["isolated_faults"] = len(record.isolated_faults)
+    counts["statuses"] = len(record.statuses)
+    stalls = (
+        fault_checks.measure_stall(record, fault)
+        for fault in record.isolated_faults
+        if fault["kind"].startswith(fault_checks.LOSSLESS_KINDS)
+    )
+    counts["longest_lossless_stall_seconds"] = round(max(stalls, default=0), 1)
     for event in record.events:
         if event["event"] in ("takeover_finished", "recovery_finished", "fault_injected"):
             counts[event["event"]] += 1

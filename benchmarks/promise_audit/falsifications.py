@@ -3,6 +3,7 @@
 import copy
 
 from benchmarks.promise_audit import checks
+from benchmarks.promise_audit.fault_checks import MAX_LOSS_SECONDS
 from benchmarks.promise_audit.tokens import create_token
 
 
@@ -60,8 +61,45 @@ def undo_all_work(record):
         record.reports[report_id] = report | {"id": report_id}
 
 
+def add_fault(record, kind, start_time, end_time, ended_pids=()):
+    fault = {"kind": kind, "start": start_time, "end": end_time, "ended_pids": ended_pids}
+    record.isolated_faults.append(fault)
+
+
 def end_survivor(record):
-    record.notices.append({"start": 0, "end": 0, "ended_pids": [1]})
+    add_fault(record, "notice", 0, 1, ended_pids=[1])
+
+
+def stall_in_drain(record):
+    add_fault(record, "drain", 0, MAX_LOSS_SECONDS + 1)
+
+
+def repeat_step_after_stop(record):
+    report = checks.list_surviving_reports(record)[1]
+    record.reports["undone"] = report | {"id": "undone", "time": report["time"] - 0.001}
+    add_fault(record, "stop", report["time"] - 0.0005, report["time"] + 1)
+
+
+def revoke_after_one_loss(record):
+    record.log.insert(0, {"kind": "revoke", "checkpoint_id": "1-0-0", "time": 1})
+    add_fault(record, "kill", 0, 2)
+
+
+def report_unrecorded_step(record):
+    record.statuses[-1]["committed_step"] = 10**9
+
+
+def restart_before_saved_step(record):
+    record.events.append({"event": "recovery_finished", "time": float("inf"), "step": -1})
+
+
+def lose_logged_line(record):
+    del record.logged_lines[0]
+
+
+def lose_printed_line(record):
+    for host in record.hosts:
+        host["lines"] = [line for line in host["lines"] if line != record.logged_lines[0]]
 
 
 EXPECTED_PREFIXES = {
@@ -76,6 +114,13 @@ EXPECTED_PREFIXES = {
     repeat_line: "lines",
     undo_all_work: "P2",
     end_survivor: "P5",
+    stall_in_drain: "P4: drain",
+    repeat_step_after_stop: "P4: stop",
+    revoke_after_one_loss: "P1: kill",
+    report_unrecorded_step: "P1: the status",
+    restart_before_saved_step: "P2: a restart",
+    lose_logged_line: "lines: logs lacks",
+    lose_printed_line: "lines: standard output lacks",
 }
 
 

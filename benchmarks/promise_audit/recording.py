@@ -1,10 +1,11 @@
-"""Records a job from outside: the ranks' reports, and the tokens that appear in `output/`."""
+"""Records a job from outside: the ranks' reports, its status, and the tokens in `output/`."""
 
 import contextlib
 import json
 import os
 import socket
 import threading
+import time
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from benchmarks.promise_audit.tokens import TOKEN_PATTERN
 from tests.harness.driver import JobDriver
 
 SAMPLE_SECONDS = 0.5
+STATUS_FIELDS = ("committed_step", "store_step", "has_declared_steps")
 
 
 @dataclass
@@ -21,21 +23,28 @@ class Record:
     Attributes:
         reports: By id, with those of undone work.
         published_tokens: For each token that `output/` has ever shown, the file's name.
-        notices: For each notice with no other fault: its times, and the survivors that ended.
-        lines: The standard output of all launchers or agents, or None if they may repeat lines.
+        isolated_faults: For each fault that overlaps no other: its kind, its times, and the other
+            nodes' rank processes that ended.
+        statuses: Every status that was read, with its time.
+        corrupt_steps: Those of the commits in the store that a fault has corrupted.
+        hosts: For each launcher or separate agent, its lines and exit code. An agent also has the
+            time of its kill and the (start, end) of its pauses.
         logged_lines: The result of `tideover logs`.
-        may_lack_lines: A launcher or a separate agent was killed.
+        may_repeat_lines: A launcher or a separate agent was killed.
         errors: Unexpected exits and timeouts.
     """
 
     rank_count: int
     reports: dict = field(default_factory=dict)
     published_tokens: dict = field(default_factory=dict)
-    notices: list = field(default_factory=list)
+    isolated_faults: list = field(default_factory=list)
+    statuses: list = field(default_factory=list)
+    corrupt_steps: list = field(default_factory=list)
     files: dict = field(default_factory=dict)
-    lines: list | None = None
+    hosts: list = field(default_factory=list)
     logged_lines: list = field(default_factory=list)
-    may_lack_lines: bool = False
+    may_repeat_lines: bool = False
+    has_separate_agents: bool = False
     log: list = field(default_factory=list)
     events: list = field(default_factory=list)
     errors: list = field(default_factory=list)
@@ -55,6 +64,12 @@ class RecordedJob(JobDriver):
         self._sampler.start()
         threading.Thread(target=self._accept_connections, daemon=True).start()
 
+    def query_status(self):
+        if status := super().query_status():
+            values = {name: getattr(status, name) for name in STATUS_FIELDS}
+            self.record.statuses.append(values | {"time": time.time()})
+        return status
+
     def _accept_connections(self):
         with contextlib.suppress(OSError):  # `close` shuts the listener down.
             while connection := self._listener.accept()[0]:
@@ -69,6 +84,7 @@ class RecordedJob(JobDriver):
 
     def _sample_output(self):
         while not self._is_closed.wait(SAMPLE_SECONDS):
+            self.query_status()
             for directory, _, names in os.walk(self.output_path):
                 for name in names:
                     with contextlib.suppress(FileNotFoundError):

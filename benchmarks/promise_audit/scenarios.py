@@ -4,18 +4,26 @@ import json
 import random
 import signal
 import time
+from collections import defaultdict
 from pathlib import Path
 
+from benchmarks.promise_audit.fault_checks import MAX_LOSS_SECONDS
+from benchmarks.promise_audit.isolated_faults import FAULT_KINDS, IsolatedFaults
 from benchmarks.soak import BOOT_DELAYS_S, create_events
 from tests.harness import gated_jobs
-from tests.harness.commands import is_running, kill_processes, send_signal
+from tests.harness.commands import kill_processes, send_signal
 from tests.harness.mounts import create_disk_prefix
+from tideover.protocol.history import RecordAppended
 
 PROGRAM_PATH = Path(__file__).with_name("program.py")
 BURST_PERIOD_SECONDS = 10
 LEAD_GATE_COUNT = 3
 # 75 follows a notice, a drain or an eviction.
 AGENT_EXIT_CODES = (None, 0, 75, -signal.SIGKILL)
+
+
+def describe_host(command):
+    return {"lines": command.stdout.split("\n")[:-1], "exit_code": command.returncode}
 
 
 class Scenario:
@@ -30,7 +38,7 @@ class Scenario:
             *("--store-interval", self.generator.choice(["1s", "5s"])),
             *("--pack-delay", self.generator.choice(["1s", "30s"])),
             *["--cache-memory=1B"] * arguments.tight,
-            "--bind-to=none",
+            *(f"--max-loss={MAX_LOSS_SECONDS}s", "--bind-to=none"),
         ]
         self.program = [PROGRAM_PATH, arguments.mode]
 
@@ -46,23 +54,31 @@ class Scenario:
             "further steps",
         )
 
-    def send_isolated_notice(self):
-        status = self.wait_for_progress()
-        source, *others = self.generator.sample(
-            nodes := [node for node in status.nodes if node.ranks], len(nodes)
-        )
-        pids = [p.pid for node in others for p in gated_jobs.list_rank_processes(self.job, node)]
-        assert len(pids) == sum(len(node.ranks) for node in others), f"rank processes: {pids}"
-        start_time = time.time()
-        gated_jobs.reclaim(self.job, source)
-        end_time = time.time()
-        self.wait_for_progress()
-        ended_pids = [pid for pid in pids if not is_running(pid)]
-        self.record.notices.append({"start": start_time, "end": end_time, "ended_pids": ended_pids})
-
     def set_last_step(self):
         highest = max(gated_jobs.read_trace(self.job, 0))
         self.job.gates.final_step_count = highest + LEAD_GATE_COUNT
+
+    def finish_launchers(self, launchers):
+        self.set_last_step()
+        assert self.job.launcher.wait() == 0, self.job.launcher.describe_result()
+        self.record.hosts = list(map(describe_host, launchers))
+
+
+class IsolatedScenario(Scenario):
+    """Each kind of isolated fault once, in random order."""
+
+    def run(self):
+        job, launchers = self.job, []
+
+        def start_launcher():
+            launchers.append(job.start(*self.options, "--notice=20s", *self.program))
+
+        start_launcher()
+        job.wait_for_events(RecordAppended, predicate=lambda entry: entry.level == "store")
+        faults = IsolatedFaults(job, self.generator, start_launcher)
+        for kind in self.generator.sample(FAULT_KINDS, len(FAULT_KINDS)):
+            faults.inject_fault(kind)
+        self.finish_launchers(launchers)
 
 
 class LauncherScenario(Scenario):
@@ -71,9 +87,10 @@ class LauncherScenario(Scenario):
     def run(self):
         job, seconds = self.job, self.arguments.seconds / 2
         launchers = [job.start(*self.options, "--failure-timeout=30s", *self.program)]
+        faults = IsolatedFaults(job, self.generator, start_launcher=None)
         for _ in range(2):
-            self.send_isolated_notice()
-        is_killed = self.generator.random() < 0.4
+            faults.inject_fault("notice")
+        is_killed = self.record.may_repeat_lines = self.generator.random() < 0.4
         for index in range(2):
             if index and is_killed:
                 job.kill_processes()
@@ -90,11 +107,7 @@ class LauncherScenario(Scenario):
             self.wait_for_progress()
             time.sleep(seconds)
             self.wait_for_progress()
-        self.set_last_step()
-        assert job.launcher.wait() == 0, job.launcher.describe_result()
-        self.record.may_lack_lines = is_killed
-        if not is_killed:
-            self.record.lines = [line for item in launchers for line in item.stdout.splitlines()]
+        self.finish_launchers(launchers)
 
 
 class AgentScenario(Scenario):
@@ -134,20 +147,32 @@ class AgentScenario(Scenario):
             time.sleep(generator.uniform(0, 1))
         if kind in ("kill", "short_notice"):
             kill_processes(processes)
+            self.note_kills(agents)
         elif kind in ("pause", "pause_agent"):
             send_signal(targets := processes if kind == "pause" else agents, signal.SIGSTOP)
+            start_time = time.time()
             time.sleep(generator.uniform(0.2, 6))
             send_signal(targets, signal.SIGCONT)
+            for agent in agents:
+                self.pauses[agent.pid].append((start_time, time.time()))
         elif kind == "kill_all":
             job.kill_processes()
+            self.note_kills(self.agents)
         elif kind in ("drain", "checkpoint"):
             job.start_command(kind, *[nodes[0].id] * (kind == "drain"))
 
+    def note_kills(self, agents):
+        self.kill_times = (
+            dict.fromkeys((item.pid for item in agents), time.time()) | self.kill_times
+        )
+
     def run(self):
         self.agents, self.has_small_disks = [], False
+        self.kill_times, self.pauses = {}, defaultdict(list)
+        self.record.may_repeat_lines = self.record.has_separate_agents = True
         self.replace_agents()
         self.wait_for_progress()
-        self.has_small_disks, self.record.may_lack_lines = True, True
+        self.has_small_disks = True
         end_time = time.time() + self.arguments.seconds
         with (self.job.root / "faults.txt").open("w") as self.fault_file:
             while time.time() < end_time:
@@ -162,6 +187,12 @@ class AgentScenario(Scenario):
             lambda: any(agent.returncode == 0 for agent in self.agents) or self.replace_agents(),
             "the job's end",
         )
+        self.job.wait_until(lambda: all(item.has_exited() for item in self.agents), "all exits")
+        self.record.hosts = [
+            describe_host(agent)
+            | {"end": self.kill_times.get(agent.pid, time.time()), "pauses": self.pauses[agent.pid]}
+            for agent in self.agents
+        ]
         self.record.errors += [
             f"P6: an agent ended with {agent.describe_result()}"
             for agent in self.agents
