@@ -101,7 +101,7 @@ def read_step_count(job):
 def list_rank_processes(job, node):
     """Return the host's view of the node's ranks, which are the children of its supervisors."""
     processes = job.list_node_processes(node)[:1]
-    for _ in ("keeper", "supervisor", "rank"):
+    for _ in ("fork server", "keeper", "supervisor", "rank"):
         processes = [child for process in processes for child in list_children(process)]
     return processes
 

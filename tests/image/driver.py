@@ -2,11 +2,15 @@
 
 Each rank reads one byte of its standard input before each step. Once all have read theirs, the
 supervisor captures them after random delays. So every step is captured, at any load.
+
+Most restores are in place. The ranks that leave their memory to one have run on beyond the capture,
+and some of their pages are overwritten or freed lazily. Or they are those of an earlier sandbox.
 """
 
 import contextlib
 import dataclasses
 import fcntl
+import mmap
 import os
 import pickle
 import random
@@ -25,14 +29,23 @@ from tests.image.sections import create_sections
 from tideover import image
 from tideover.errors import RetryError, TideoverError
 from tideover.filesystem.settings import FileServerSettings
-from tideover.sandbox.sandbox import enter_sandbox
+from tideover.sandbox.retainers import RetainerFactory, RetainerPool
+from tideover.sandbox.sandbox import RetainerAccess, enter_sandbox, raise_descriptor_limit
 from tideover.sandbox.settings import SandboxSettings, list_read_only_directories
-from tideover.support.address_space import get_first_runtime_descriptor
+from tideover.support import procfs
+from tideover.support.address_space import RUNTIME_ADDRESSES, get_first_runtime_descriptor
 from tideover.support.channel import create_socket_pair
-from tideover.tracing.tracer import Exited
+from tideover.support.libc import PAGE_SIZE, Call
+from tideover.tracing.batch import CallBatch
+from tideover.tracing.tracer import Exited, Tracer
 
 PROGRAM_DIRECTORY = Path(__file__).parent.resolve() / "programs"
 FREEZE_TIMEOUT_SECONDS = 200
+DIVERGED_FREEZE_TIMEOUT_SECONDS = 1
+IN_PLACE_SHARE = 0.8
+MADV_GUARD_INSTALL = 102
+ADVICE = (mmap.MADV_DONTNEED, mmap.MADV_DONTFORK, mmap.MADV_NOHUGEPAGE, MADV_GUARD_INSTALL)
+DAMAGED_PAGE_COUNT = 40  # Of each process.
 
 
 @dataclasses.dataclass
@@ -74,6 +87,7 @@ class Result:
     retry_reasons: list[str] = dataclasses.field(default_factory=list)
     capture_count: int = 0
     restore_count: int = 0
+    kept_page_counts: list[int] = dataclasses.field(default_factory=list)
     max_section_bytes: int = 0
     durations: dict[str, list[float]] = dataclasses.field(default_factory=dict)
 
@@ -115,6 +129,7 @@ class Supervisor:
             [],
             permits_connection_reset=plan.permits_connection_reset,
             has_file_server=plan.has_file_server,
+            retained_memory=sandbox.seeds,
         )
 
     def run_ranks(self, checkpoint):
@@ -128,6 +143,7 @@ class Supervisor:
                 pids = image.restore_trees(self._context, checkpoint.metadata, sections)
             self._context.root_pids = pids
             self._result.restore_count += 1
+            self._result.kept_page_counts.append(self._context.kept_page_count)
             remaining_count = checkpoint.remaining_capture_count
         if self._plan.has_file_server and checkpoint is not None:
             self._call_server("attach", (1, 0, 0))
@@ -146,6 +162,36 @@ class Supervisor:
                 remaining_count = self._plan.captures_per_step
         self._read_outputs()
         return None
+
+    def diverge_ranks(self):
+        """Call after the result is sent, since this changes it."""
+        self._tracer.thaw()
+        with contextlib.suppress(RetryError, TideoverError):
+            for _, writer in self._inputs:
+                os.write(writer, b"\n" * self._random.randrange(3))
+            self._handle_events_for(self._random.uniform(0, 0.03))
+            for process in self._tracer.freeze(DIVERGED_FREEZE_TIMEOUT_SECONDS).values():
+                with contextlib.suppress(OSError):
+                    self._damage_memory(process)
+
+    def _damage_memory(self, process):
+        mappings = [
+            mapping
+            for mapping in procfs.read_mappings(process.pid)
+            if mapping.permissions == "rw-p" and mapping.start not in RUNTIME_ADDRESSES
+        ]
+        batch = CallBatch()
+        for mapping in self._random.choices(mappings, k=DAMAGED_PAGE_COUNT):
+            address = self._random.randrange(mapping.start, mapping.end)
+            page_address = address - address % PAGE_SIZE
+            batch.add_call(Call.GETRANDOM, address, 1, 0)
+            if self._random.random() < 0.1:
+                batch.add_call(
+                    Call.MADVISE, mapping.start, mapping.end - mapping.start, mmap.MADV_FREE
+                )
+            if self._random.random() < 0.1:
+                batch.add_call(Call.MADVISE, page_address, PAGE_SIZE, self._random.choice(ADVICE))
+        process.leader.run_batch(batch, check=False)
 
     def _start_ranks(self):
         plan = self._plan
@@ -230,7 +276,7 @@ class Supervisor:
         return reply
 
 
-def run_incarnation(plan, result, checkpoint, connection):
+def run_incarnation(plan, result, checkpoint, connection, retainers):
     read_only = (*list_read_only_directories(), str(PROGRAM_DIRECTORY))
     clocks = checkpoint and image.read_clocks(checkpoint.metadata)
     settings = SandboxSettings(
@@ -262,30 +308,60 @@ def run_incarnation(plan, result, checkpoint, connection):
         run_file_server if plan.has_file_server else None,
         [plan.directory_descriptor, *(item.fileno() for item in (connection, commands, events))],
         [server_commands.fileno(), server_events.fileno()],
+        retainers,
     )
+    supervisor = Supervisor(plan, result, sandbox, commands)
     try:
-        checkpoint = Supervisor(plan, result, sandbox, commands).run_ranks(checkpoint)
+        checkpoint = supervisor.run_ranks(checkpoint)
     except TideoverError as error:
         result.error, checkpoint = f"{type(error).__name__}: {error}", None
     send_object(connection, (result, checkpoint))
+    if checkpoint is not None and retainers is not None and result.restore_count:
+        supervisor.diverge_ranks()
+
+
+def serve_incarnation(pid, connection, retainer_channel, pool, tracer):
+    """Return the result and the checkpoint, once the keeper `pid` has exited."""
+    tracer.watch_child(pid)
+    sources, reply = [tracer, connection, retainer_channel], None
+    while tracer in sources or connection in sources:
+        for source in select.select(sources, [], [])[0]:
+            if source is connection:
+                reply = receive_object(connection)[0]
+                sources.remove(connection)
+            elif source is tracer:
+                if Exited in map(type, tracer.handle_events()):
+                    sources.remove(tracer)
+            else:
+                try:
+                    pool.serve_request(retainer_channel)
+                except EOFError:
+                    sources.remove(retainer_channel)
+    return reply
 
 
 def run_incarnations(plan):
     for directory in (plan.directory / "mount", plan.launch_directory):
         directory.mkdir(parents=True, exist_ok=True)
     result, checkpoint = Result([b""] * len(plan.commands), [None] * len(plan.commands)), None
+    raise_descriptor_limit()
+    tracer, generator = Tracer(lambda *_: None), random.Random(plan.seed)
+    pool = RetainerPool(factory := RetainerFactory(tracer))
     while True:
         connection, child_connection = create_socket_pair()
+        retainer_channel, child_channel = create_socket_pair()
+        retainers = RetainerAccess(child_channel, factory.user_namespace)
+        retainers = retainers if generator.random() < IN_PLACE_SHARE else None
         if (pid := os.fork()) == 0:
             try:
-                run_incarnation(plan, result, checkpoint, child_connection)
+                run_incarnation(plan, result, checkpoint, child_connection, retainers)
             except BaseException:
                 traceback.print_exc()
             os._exit(0)
         child_connection.close()
-        with connection:
-            (result, checkpoint), _ = receive_object(connection)
-        os.waitpid(pid, 0)
+        child_channel.close()
+        with connection, retainer_channel:
+            result, checkpoint = serve_incarnation(pid, connection, retainer_channel, pool, tracer)
         if checkpoint is None:
             return result
         if plan.edit_image:

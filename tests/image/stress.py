@@ -37,6 +37,7 @@ def run_program(program, arguments):
     reasons = collections.Counter(
         re.sub(r"\d+", "N", reason) for result in results for reason in result.retry_reasons
     )
+    kept_page_counts = [count for result in results for count in result.kept_page_counts]
     durations = {
         phase: round(1000 * statistics.median(values))
         for phase, values in results[-1].durations.items()
@@ -45,6 +46,7 @@ def run_program(program, arguments):
         f"{program}: {len(results) - failure_count} of {len(results)} runs exact,"
         f" {sum(result.capture_count for result in results)} captures,"
         f" {sum(result.restore_count for result in results)} restores,"
+        f" {sum(map(bool, kept_page_counts))} in place,"
         f" {time.monotonic() - start_time:.1f} s, median ms: {durations},"
         f" retries: {dict(reasons)}",
         flush=True,

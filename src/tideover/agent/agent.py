@@ -186,6 +186,7 @@ class Agent:
             self._loop.add_signal_handler(signal_number, self._submit, notice)
         self._loop.add_signal_handler(signal.SIGINT, self._request_stop)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [*NOTICE_SIGNALS, signal.SIGINT])
+        self._ranks.fork_server.start_server()
         context.tasks.start(self._reporter.run())
         context.tasks.start(self._resources.run())
         context.tasks.start(self._sample_periodically())

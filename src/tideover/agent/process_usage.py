@@ -5,6 +5,7 @@ import math
 import os
 from typing import NamedTuple
 
+from tideover.sandbox.retainers import RETAINER_NAME
 from tideover.support import procfs
 
 # The kernel then kills a rank before the agent, whose size includes the piece cache.
@@ -35,6 +36,8 @@ def read_descendants() -> dict[int, ProcessUsage]:
         with contextlib.suppress(OSError, KeyError):  # It has ended, or is a zombie.
             pids += procfs.list_children(pid)
             status, fields = procfs.read_status(pid), procfs.read_stat_fields(pid)
+            if status["Name"] == RETAINER_NAME:  # It has the memory of a rank.
+                continue
             anonymous, file, shared, peak = (
                 int(status[name].split()[0]) << 10
                 for name in ("RssAnon", "RssFile", "RssShmem", "VmHWM")

@@ -66,6 +66,20 @@ def _read_oom_adjustment(pid: int) -> int:
     return int(procfs.read_file(f"/proc/{pid}/oom_score_adj"))
 
 
+def reset_memory_attributes(process: StoppedProcess, attributes: Attributes) -> bool:
+    """Undo what an earlier process has set in the address space. Return False if some remains."""
+    batch = CallBatch()
+    batch.add_call(Call.PRCTL, _PR_SET_DUMPABLE, 1)
+    batch.add_call(Call.MUNLOCKALL)
+    barrier_indices = [
+        batch.add_call(Call.MEMBARRIER, command)
+        for command, registration in _BARRIER_REGISTRATIONS.items()
+        if registration not in attributes.barrier_commands
+    ]
+    process.leader.run_batch(batch, check=False)
+    return all(batch.results[index] for index in barrier_indices)
+
+
 def restore_attributes(
     process: StoppedProcess, attributes: Attributes, restoration: Restoration
 ) -> None:
@@ -80,8 +94,8 @@ def restore_attributes(
         batch.add_call(Call.MEMBARRIER, command)
     arch.add_permission_calls(batch, attributes.permitted_components)
     leader.run_batch(batch)
-    if attributes.oom_score_adjustment > 0:
-        adjustment = min(_read_oom_adjustment(os.getpid()) + attributes.oom_score_adjustment, 1000)
+    adjustment = _read_oom_adjustment(os.getpid()) + max(attributes.oom_score_adjustment, 0)
+    if (adjustment := min(adjustment, 1000)) != _read_oom_adjustment(process.pid):
         procfs.write_file(f"/proc/{process.pid}/oom_score_adj", str(adjustment))
 
 

@@ -186,6 +186,12 @@ def list_data_ranges(path: str | bytes) -> list[Range]:
             ranges.append((start - start % PAGE_BYTES, end))
 
 
+def list_gaps(whole: Range, parts: Iterable[Range]) -> list[Range]:
+    """Return the ranges of `whole` between the sorted and disjoint `parts`."""
+    bounds = [whole[0], *(bound for part in parts for bound in part), whole[1]]
+    return [gap for gap in zip(bounds[::2], bounds[1::2], strict=True) if gap[0] < gap[1]]
+
+
 def find_marked_ranges(marks: bytes, start: int, mark: bytes = b"\1") -> list[Range]:
     """Return the ranges of the pages from `start` whose byte in `marks` is `mark`."""
     return [

@@ -2,10 +2,27 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from typing import Protocol
 
+from tideover.tracing.stopped import StoppedProcess
 from tideover.tracing.tracer import Tracer
 
 SUPERVISOR_PID = 1
+
+
+class RetainedMemory(Protocol):
+    """An address space for each rank's `index`, which outlasts the sandbox."""
+
+    def create_seed(
+        self, index: int, pid: int, stack_limits: tuple[int, int], inherited_descriptor: int
+    ) -> StoppedProcess | None:
+        """Return a confined process in that address space, or None. `pid` is the next pid.
+
+        Its memory is new, or is what an earlier sandbox's process has left in any state.
+        """
+
+    def release_memory(self, index: int) -> None:
+        """Let the address space end with its last process in the sandbox."""
 
 
 @dataclass
@@ -23,6 +40,8 @@ class ImageContext:
         permits_connection_reset: Whether a connection to an outside service may stay open during
             a capture. The program finds it reset after a restore.
         has_file_server: Whether the root directory is the file server's mount.
+        retained_memory: Lets a restore keep the pages of the previous sandbox's ranks.
+        kept_page_count: How many pages the restore has found in that memory, and not written.
         file_digests: The digests of the host's files, by identity, size and times.
         empty_message_sockets: The inodes of the sockets with an unread empty message, which a peek
             shows only once.
@@ -37,5 +56,7 @@ class ImageContext:
     first_rank: int = 0
     permits_connection_reset: bool = False
     has_file_server: bool = True
+    retained_memory: RetainedMemory | None = None
+    kept_page_count: int = 0
     file_digests: dict[tuple[int, ...], bytes] = field(default_factory=dict)
     empty_message_sockets: set[int] = field(default_factory=set)

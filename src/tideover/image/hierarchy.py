@@ -1,6 +1,7 @@
 """The relations of processes: parents, zombies, sessions and process groups, and all their ids."""
 
 import errno
+import functools
 import itertools
 import os
 import resource
@@ -14,7 +15,8 @@ from tideover.image.attributes import get_stack_limits
 from tideover.image.context import SUPERVISOR_PID, ImageContext
 from tideover.image.errors import RestoreError, refuse_object
 from tideover.image.records import Process
-from tideover.image.state import InspectedProcess
+from tideover.image.retention import create_seed, find_retained_path
+from tideover.image.state import InspectedProcess, Restoration
 from tideover.support import procfs
 from tideover.support.libc import Call, call_kernel
 from tideover.tracing.stopped import StoppedProcess, StoppedThread
@@ -22,6 +24,7 @@ from tideover.tracing.stopped import StoppedProcess, StoppedThread
 _LAST_PID_PATH = "/proc/sys/kernel/ns_last_pid"
 # Fields of /proc/PID/stat.
 _NAME, _STATE, _PARENT, _GROUP, _SESSION, _EXIT_SIGNAL, _WAIT_STATUS = 2, 3, 4, 5, 6, 38, 52
+_CLONE_VM = 0x100
 _KCMP_RESOURCES = {1: "memory", 2: "descriptor table", 3: "working directory"}
 
 
@@ -105,24 +108,30 @@ class _Relations:
         return None
 
 
-def restore_hierarchy(
-    context: ImageContext, processes: Sequence[Process]
-) -> dict[int, StoppedProcess]:
+def restore_hierarchy(restoration: Restoration) -> dict[int, StoppedProcess]:
     """Create all processes, threads and zombies, and return the processes that are alive."""
-    builder = _HierarchyBuilder(context, processes)
+    builder = _HierarchyBuilder(restoration)
     builder.create_trees()
     builder.join_groups()
     builder.end_processes()
+    builder.arrange_releases()
     return builder.created
 
 
 class _HierarchyBuilder(_Relations):
-    """Temporary processes replace the reaped parents, session leaders and group leaders."""
+    """Temporary processes replace the reaped parents, session leaders and group leaders.
 
-    def __init__(self, context: ImageContext, processes: Sequence[Process]) -> None:
-        super().__init__(processes)
+    One process of each rank gets the retained address space. A seed has it first, and it passes
+    down through `CLONE_VM`. Every other process that this gives it to calls exec.
+    """
+
+    def __init__(self, restoration: Restoration) -> None:
+        super().__init__(processes := restoration.image.processes)
         self.created: dict[int, StoppedProcess] = {}
-        self._context = context
+        self._restoration, self._context = restoration, restoration.context
+        self._executable = os.fsencode(os.path.realpath(sys.executable))  # Any will do.
+        self._sharing_pids: set[int] = set()  # These have, or are to get, a retained address space.
+        self._retaining_pids: dict[int, int] = {}  # These keep it, by the index of their rank.
         self._temporary_parents: dict[int, StoppedThread | None] = {}
         self._unused_pids = _iterate_unused_pids(processes)
 
@@ -131,7 +140,7 @@ class _HierarchyBuilder(_Relations):
         for process in pending:
             session = self.find_inherited_session(process)
             if session is None:
-                self._create_tree(process, None)
+                self._create_tree(process, self._create_seed(process))
                 continue
             if session not in self.processes and session not in self.created:
                 self._create_temporary(session, None).leader.run_system_call(Call.SETSID)
@@ -164,6 +173,37 @@ class _HierarchyBuilder(_Relations):
             if process.state is None:
                 self.created.pop(process.pid).terminate(process.wait_status)
 
+    def arrange_releases(self) -> None:
+        """Let no mapping outlast its process, since it can hold a lock or unwritten data."""
+        if (memory := self._context.retained_memory) is None:
+            return
+        for index in range(len(self._restoration.image.root_pids)):
+            release = functools.partial(memory.release_memory, index)
+            if index in self._retaining_pids:
+                self._context.tracer.call_before_exit(self._retaining_pids[index], release)
+            else:
+                release()
+
+    def _create_seed(self, root: Process) -> StoppedThread | None:
+        """Return a temporary parent for `root`, if its tree gets a retained address space."""
+        root_pids = self._restoration.image.root_pids
+        if root.pid not in root_pids:
+            return None
+        index, path = root_pids.index(root.pid), find_retained_path(root, self.children)
+        seed = create_seed(self._restoration, index, path[-1], self._reserve_unused_pid)
+        if seed is None:
+            return None
+        self.created[seed.pid], self._temporary_parents[seed.pid] = seed, None
+        self._sharing_pids |= {seed.pid, *(process.pid for process in path)}
+        self._retaining_pids[index] = path[-1].pid
+        self._context.tracer.watch_child(root.pid)
+        return seed.leader
+
+    def _reserve_unused_pid(self) -> int:
+        """Return the pid that the next process gets."""
+        write_last_pid((pid := next(self._unused_pids)) - 1)
+        return pid
+
     def _create_tree(self, process: Process, parent: StoppedThread | None) -> None:
         stack_limits = get_stack_limits(process.state.attributes) if process.state else None
         created = self._create_process(process.pid, parent, stack_limits)
@@ -180,6 +220,9 @@ class _HierarchyBuilder(_Relations):
             created.leader.run_system_call(Call.SETSID)
         for child in later_children:
             self._create_tree(child, created.threads[child.parent_tid])
+        if process.pid in self._sharing_pids and process.pid not in self._retaining_pids.values():
+            self._sharing_pids.remove(process.pid)
+            created.execute(self._executable)
 
     def _create_temporary(self, pid: int, parent: StoppedProcess | None) -> StoppedProcess:
         self._temporary_parents[pid] = thread = parent.leader if parent else None
@@ -188,24 +231,25 @@ class _HierarchyBuilder(_Relations):
     def _create_process(
         self, pid: int, parent: StoppedThread | None, stack_limits: tuple[int, int] | None
     ) -> StoppedProcess:
-        """Any executable will do, since the restore replaces all of it."""
-        executable = os.fsencode(os.path.realpath(sys.executable))
-
         def prepare_process() -> None:
             if stack_limits:
                 resource.setrlimit(resource.RLIMIT_STACK, stack_limits)
             self._context.confine_process()
 
         write_last_pid(pid - 1)
+        is_shared = parent is not None and parent.process.pid in self._sharing_pids
         if parent is None:
-            process = self._context.tracer.create_stopped_process(executable, prepare_process)
+            process = self._context.tracer.create_stopped_process(self._executable, prepare_process)
         else:
             has_exit_signal = pid not in self.processes or self.processes[pid].has_exit_signal
-            process = parent.clone_process(signal.SIGCHLD * has_exit_signal)
+            process = parent.clone_process(signal.SIGCHLD * has_exit_signal | _CLONE_VM * is_shared)
         _check_identifier(process.pid, pid)
+        needs_exec = is_shared
         if stack_limits and resource.prlimit(pid, resource.RLIMIT_STACK)[0] != stack_limits[0]:
             resource.prlimit(pid, resource.RLIMIT_STACK, stack_limits)
-            process.execute(executable)
+            needs_exec = True
+        if needs_exec and pid not in self._sharing_pids:
+            process.execute(self._executable)
         self.created[pid] = process
         return process
 

@@ -1,4 +1,4 @@
-"""Restores an address space: its mappings, their flags and pages, and the kernel's bounds."""
+"""Restores an address space: its mappings, their flags, and the kernel's bounds."""
 
 import contextlib
 import mmap
@@ -7,16 +7,15 @@ import struct
 from collections import defaultdict
 
 from tideover.image import arch
-from tideover.image.contents import (
-    open_descriptor,
-)
-from tideover.image.records import AddressSpace, MemoryArea
+from tideover.image.contents import Range, list_gaps
+from tideover.image.records import AddressSpace, MemoryArea, SharedSegment
+from tideover.image.retention import select_kept_ranges
 from tideover.image.state import Restoration
 from tideover.image.vdso import park_vdso, restore_vdso
 from tideover.support import procfs
-from tideover.support.address_space import RUNTIME_ADDRESSES
-from tideover.support.libc import Call
-from tideover.tracing.batch import CallBatch
+from tideover.support.alignment import round_up
+from tideover.support.libc import PAGE_SIZE, Call
+from tideover.tracing.batch import CONTROL_ADDRESSES, CallBatch
 from tideover.tracing.stopped import StoppedProcess, StoppedThread
 
 # The keys of these tables are VmFlags.
@@ -26,69 +25,114 @@ _OPTIONAL_ADVICE = {"hg": 14, "nh": 15, "mg": 12}  # A kernel can be built witho
 _MAY_WRITE, _LOCKED, _LOCKED_ON_FAULT = "mw", "lo", "lf"
 SAVED_FLAGS = {*_MAP_FLAGS, *_ADVICE, *_OPTIONAL_ADVICE, _MAY_WRITE, _LOCKED, _LOCKED_ON_FAULT}
 
-_MAP_FIXED, _MADV_GUARD_INSTALL, _SHM_RDONLY, _SHM_REMAP = 0x10, 102, 0o10000, 0o40000
+_MAP_FIXED, _SHM_RDONLY, _SHM_REMAP = 0x10, 0o10000, 0o40000
+_MADV_GUARD_INSTALL, _MADV_GUARD_REMOVE, _MPOL_DEFAULT = 102, 103, 0
 _PR_SET_MM, _PR_SET_MM_MAP, _PR_SET_VMA = 35, 14, 0x53564D41
 _MEMORY_MAP = struct.Struct("11QQIi")
 _MAX_AUXILIARY_VECTOR_BYTES = 368  # What Linux 5.14 accepts.
 _MAX_OPEN_FILE_COUNT = 256
 
 
-def restore_address_space(
+def map_address_space(
     process: StoppedProcess, space: AddressSpace, restoration: Restoration
-) -> None:
-    """Replace all that a new `process` has outside the runtime's addresses."""
+) -> dict[int, Range]:
+    """Replace the mappings of `process`. Return the range that an area has kept, by its start.
+
+    A kept range has any content, and all others that of a new mapping.
+    """
     leader, batch = process.leader, CallBatch()
     restoration.pass_file(leader, space.executable, os.O_RDONLY)
-    vdso_parts = park_vdso(batch, procfs.read_mappings(process.pid))
-    batch.add_call(Call.MUNMAP, 0, RUNTIME_ADDRESSES.start)
-    upper_bytes = arch.USER_END_ADDRESS - RUNTIME_ADDRESSES.stop
-    batch.add_call(Call.MUNMAP, RUNTIME_ADDRESSES.stop, upper_bytes)
+    mappings = procfs.read_mappings(process.pid, has_flags=True)
+    attachments = _list_attachments(space.areas, restoration.image.system_v.segments)
+    kept_ranges = {
+        start: kept
+        for start, kept in select_kept_ranges(space.areas, mappings).items()
+        if not any(low < kept[1] and kept[0] < high for (low, high), _ in attachments)
+    }
+    vdso_parts = park_vdso(batch, mappings)
+    runtime_range = CONTROL_ADDRESSES.start, vdso_parts[-1][2]
+    remaining_ranges = sorted((*kept_ranges.values(), runtime_range))
+    for start, end in list_gaps((0, arch.USER_END_ADDRESS), remaining_ranges):
+        batch.add_call(Call.MUNMAP, start, end - start)
     # The kernel replaces the executable only while the present one is not mapped.
     vector = space.auxiliary_vector[:_MAX_AUXILIARY_VECTOR_BYTES]
     memory_map = _MEMORY_MAP.pack(*space.bounds, batch.add_data(vector), len(vector), 0)
     batch.add_call(Call.PRCTL, _PR_SET_MM, _PR_SET_MM_MAP, memory_map, len(memory_map))
-    _add_segment_calls(batch, space.areas)
+    for attachment in attachments:
+        _add_segment_calls(batch, *attachment)
     for area in space.areas:
         if area.file is None and area.segment is None:
-            _add_map_call(batch, area, -1)
+            kept = kept_ranges.get(area.start)
+            for gap in list_gaps((area.start, area.end), [kept] if kept else []):
+                _add_map_call(batch, area, gap, -1)
     leader.run_batch(batch)
     restore_vdso(process, space.vdso, vdso_parts, restoration.sections)
     _map_files(leader, space.areas, restoration)
-    _apply_optional_flags(leader, space.areas)
-    # A tracer may write any private page through this file, whatever its protection.
-    with open_descriptor(f"/proc/{process.pid}/mem", os.O_WRONLY) as descriptor:
-        for area in space.areas:
-            restoration.sections.write_runs(descriptor, area.pages, area.file is not None)
-    _apply_flags(leader, space.areas)
+    _apply_flags(leader, space.areas, kept_ranges)
+    _replace_split_areas(process, space.areas, kept_ranges)
+    return kept_ranges
 
 
-def _add_map_call(batch: CallBatch, area: MemoryArea, descriptor: int) -> None:
+def lock_memory(process: StoppedProcess, space: AddressSpace) -> None:
+    """Call once the pages are written."""
+    batch = CallBatch()
+    for area in space.areas:
+        if _LOCKED in area.flags:
+            is_lazy = _LOCKED_ON_FAULT in area.flags or not area.protection
+            batch.add_call(Call.MLOCK2, area.start, area.end - area.start, int(is_lazy))
+    if batch.table:
+        process.leader.run_batch(batch)
+
+
+def _replace_split_areas(
+    process: StoppedProcess, areas: list[MemoryArea], kept_ranges: dict[int, Range]
+) -> None:
+    """The kernel does not extend a mapping that mremap(2) has moved, and a program can tell."""
+    extended_areas = [
+        area
+        for area in areas
+        if kept_ranges.get(area.start, (area.start, area.end)) != (area.start, area.end)
+    ]
+    starts = [item.start for item in procfs.read_mappings(process.pid)] if extended_areas else []
+    for area in extended_areas:
+        if any(area.start < start < area.end for start in starts):
+            del kept_ranges[area.start]
+            _add_map_call(batch := CallBatch(), area, (area.start, area.end), -1)
+            process.leader.run_batch(batch)
+            _apply_flags(process.leader, [area], {})
+
+
+def _add_map_call(batch: CallBatch, area: MemoryArea, part: Range, descriptor: int) -> None:
     flags = _MAP_FIXED | (mmap.MAP_SHARED if area.is_shared else mmap.MAP_PRIVATE)
     flags |= sum(_MAP_FLAGS.get(flag, 0) for flag in area.flags)
     flags |= mmap.MAP_ANONYMOUS if descriptor < 0 else 0
-    size = area.end - area.start
-    batch.add_call(Call.MMAP, area.start, size, area.protection, flags, descriptor, area.offset)
+    start, end = part
+    batch.add_call(Call.MMAP, start, end - start, area.protection, flags, descriptor, area.offset)
 
 
-def _add_segment_calls(batch: CallBatch, areas: list[MemoryArea]) -> None:
-    """Attach System V segments. Call first, since an attachment covers its whole segment."""
+def _list_attachments(
+    areas: list[MemoryArea], segments: list[SharedSegment]
+) -> list[tuple[Range, list[MemoryArea]]]:
+    """Return the whole range of each attached System V segment, and the parts that are mapped."""
+    sizes = {segment.identifier: round_up(segment.size, PAGE_SIZE) for segment in segments}
     attachments: dict[tuple[int, int], list[MemoryArea]] = defaultdict(list)
     for area in areas:
         if area.segment is not None:
             attachments[area.start - area.offset, area.segment].append(area)
-    for (address, segment), parts in sorted(attachments.items()):
-        flags = _SHM_REMAP | (0 if _MAY_WRITE in parts[0].flags else _SHM_RDONLY)
-        batch.add_call(Call.SHMAT, segment, address, flags)
-        limit = RUNTIME_ADDRESSES.start
-        limit = limit if address < limit else arch.USER_END_ADDRESS
-        gap_starts, gap_ends = [address], []
-        for part in parts:
-            batch.add_call(Call.MPROTECT, part.start, part.end - part.start, part.protection)
-            gap_ends.append(part.start)
-            gap_starts.append(part.end)
-        for start, end in zip(gap_starts, [*gap_ends, limit], strict=True):
-            if start < end:
-                batch.add_call(Call.MUNMAP, start, end - start)
+    return [
+        ((address, address + sizes[segment]), parts)
+        for (address, segment), parts in sorted(attachments.items())
+    ]
+
+
+def _add_segment_calls(batch: CallBatch, whole_range: Range, parts: list[MemoryArea]) -> None:
+    """Call before other areas are mapped, since an attachment covers its whole segment."""
+    flags = _SHM_REMAP | (0 if _MAY_WRITE in parts[0].flags else _SHM_RDONLY)
+    batch.add_call(Call.SHMAT, parts[0].segment or 0, whole_range[0], flags)
+    for part in parts:
+        batch.add_call(Call.MPROTECT, part.start, part.end - part.start, part.protection)
+    for start, end in list_gaps(whole_range, [(part.start, part.end) for part in parts]):
+        batch.add_call(Call.MUNMAP, start, end - start)
 
 
 def _map_files(leader: StoppedThread, areas: list[MemoryArea], restoration: Restoration) -> None:
@@ -106,16 +150,23 @@ def _map_files(leader: StoppedThread, areas: list[MemoryArea], restoration: Rest
                 stack.callback(os.close, descriptor)
                 entries.append((number, descriptor, False))
                 for area in areas_by_source[source]:
-                    _add_map_call(batch, area, number)
+                    _add_map_call(batch, area, (area.start, area.end), number)
             restoration.channel.replace_descriptors(leader, entries)
         leader.run_batch(batch)
 
 
-def _apply_optional_flags(leader: StoppedThread, areas: list[MemoryArea]) -> None:
+def _apply_flags(
+    leader: StoppedThread, areas: list[MemoryArea], kept_ranges: dict[int, Range]
+) -> None:
     """Call before the pages are written, so that they become huge pages where they were."""
-    batch = CallBatch()
+    batch, required_indices = CallBatch(), []
     for area in areas:
         size = area.end - area.start
+        if area.start in kept_ranges:
+            batch.add_call(Call.MADVISE, area.start, size, _MADV_GUARD_REMOVE)
+            batch.add_call(Call.MBIND, area.start, size, _MPOL_DEFAULT)
+        for flag in _ADVICE.keys() & area.flags:
+            required_indices.append(batch.add_call(Call.MADVISE, area.start, size, _ADVICE[flag]))
         for flag in _OPTIONAL_ADVICE.keys() & area.flags:
             batch.add_call(Call.MADVISE, area.start, size, _OPTIONAL_ADVICE[flag])
         for start, end in area.guards:
@@ -123,15 +174,8 @@ def _apply_optional_flags(leader: StoppedThread, areas: list[MemoryArea]) -> Non
         if area.name:
             batch.add_call(Call.PRCTL, _PR_SET_VMA, 0, area.start, size, area.name + b"\0")
     leader.run_batch(batch, check=False)
-
-
-def _apply_flags(leader: StoppedThread, areas: list[MemoryArea]) -> None:
-    batch = CallBatch()
-    for area in areas:
-        size = area.end - area.start
-        for flag in _ADVICE.keys() & area.flags:
-            batch.add_call(Call.MADVISE, area.start, size, _ADVICE[flag])
-        if _LOCKED in area.flags:
-            is_lazy = _LOCKED_ON_FAULT in area.flags or not area.protection
-            batch.add_call(Call.MLOCK2, area.start, size, int(is_lazy))
-    leader.run_batch(batch)
+    for index in required_indices:
+        if error_number := -batch.results[index]:
+            raise OSError(
+                error_number, f"madvise in thread {leader.tid}: {os.strerror(error_number)}"
+            )

@@ -12,7 +12,8 @@ from tideover.image.directories import restore_directories
 from tideover.image.errors import RestoreError
 from tideover.image.files import RestoredFiles
 from tideover.image.hierarchy import restore_hierarchy, write_last_pid
-from tideover.image.memory import restore_address_space
+from tideover.image.memory import lock_memory, map_address_space
+from tideover.image.page_restore import MappedSpace, write_pages
 from tideover.image.records import ProcessState, decode_image
 from tideover.image.signal_frames import adapt_signal_frames
 from tideover.image.signals import restore_signals
@@ -53,13 +54,18 @@ def restore_trees(
 
 def _restore_image(restoration: Restoration) -> list[tuple[StoppedProcess, ProcessState]]:
     image = restoration.image
-    created = restore_hierarchy(restoration.context, image.processes)
+    created = restore_hierarchy(restoration)
     processes = [(created[item.pid], item.state) for item in image.processes if item.state]
     restore_directories(image.links, restoration.files)
     system_v.restore_objects(image.system_v, restoration.sections)
+    spaces = []
     for process, state in processes:
         restore_attributes(process, state.attributes, restoration)
-        restore_address_space(process, state.address_space, restoration)
+        kept_ranges = map_address_space(process, state.address_space, restoration)
+        spaces.append(MappedSpace(process, state.address_space.areas, kept_ranges))
+    restoration.context.kept_page_count = write_pages(spaces, restoration.sections)
+    for process, state in processes:
+        lock_memory(process, state.address_space)
     system_v.remove_marked_segments(image.system_v)
     tables = [(process.leader, state.descriptors) for process, state in processes]
     restore_descriptors(tables, restoration)

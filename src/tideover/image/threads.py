@@ -12,6 +12,7 @@ from tideover.image import arch
 from tideover.image.errors import refuse_object
 from tideover.image.records import Image, Thread
 from tideover.image.state import InspectedProcess
+from tideover.support import procfs
 from tideover.support.libc import Call, call_kernel
 from tideover.tracing.batch import CallBatch
 from tideover.tracing.stopped import StoppedThread
@@ -90,13 +91,14 @@ def restore_thread(thread: StoppedThread, saved: Thread, image: Image) -> None:
     batch.add_call(Call.SET_TID_ADDRESS, saved.clear_tid_address)
     batch.add_call(Call.PRCTL, _PR_SET_PDEATHSIG, saved.parent_death_signal)
     batch.add_call(Call.SET_ROBUST_LIST, *saved.robust_list)
-    if saved.personality:
-        batch.add_call(Call.PERSONALITY, saved.personality)
     batch.add_call(Call.PRCTL, _PR_SET_TIMERSLACK, saved.timer_slack_ns)
     rseq_address, rseq_bytes, rseq_signature = saved.rseq
     if rseq_address:
         batch.add_call(Call.RSEQ, rseq_address, rseq_bytes, 0, rseq_signature)
     thread.run_batch(batch)
+    if saved.personality != int(procfs.read_file(f"/proc/{saved.tid}/personality"), 16):
+        with contextlib.suppress(PermissionError):  # The filter of this node's container.
+            thread.run_system_call(Call.PERSONALITY, saved.personality)
     _restore_scheduling(saved)
     template = thread.get_extended_state()
     state = arch.convert_extended_state(

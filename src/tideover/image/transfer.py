@@ -18,15 +18,15 @@ _MAX_DESCRIPTOR = 0xFFFF_FFFF
 
 
 class DescriptorChannel(contextlib.ExitStack):
-    """A socket that every new process inherits, at a number of `minimum_number` or more."""
+    """A socket that every new process inherits, at a `number` of `minimum_number` or more."""
 
     def __init__(self, minimum_number: int) -> None:
         super().__init__()
         self._sender, receiver = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         self.enter_context(self._sender)
         with receiver:
-            self._number = fcntl.fcntl(receiver, fcntl.F_DUPFD, minimum_number)
-        self.callback(os.close, self._number)
+            self.number = fcntl.fcntl(receiver, fcntl.F_DUPFD, minimum_number)
+        self.callback(os.close, self.number)
         self._minimum_number = minimum_number
 
     def replace_descriptors(
@@ -37,8 +37,8 @@ class DescriptorChannel(contextlib.ExitStack):
         An entry has a number in that process, a descriptor of the supervisor, and close-on-exec.
         """
         batch = CallBatch()
-        batch.add_call(Call.CLOSE_RANGE, 0, self._number - 1, 0)
-        batch.add_call(Call.CLOSE_RANGE, self._number + 1, _MAX_DESCRIPTOR, 0)
+        batch.add_call(Call.CLOSE_RANGE, 0, self.number - 1, 0)
+        batch.add_call(Call.CLOSE_RANGE, self.number + 1, _MAX_DESCRIPTOR, 0)
         free_number = 0  # The lowest, which a received descriptor gets.
         for count, (number, descriptor, is_close_on_exec) in enumerate(sorted(entries), 1):
             if number >= self._minimum_number:
@@ -59,11 +59,11 @@ class DescriptorChannel(contextlib.ExitStack):
         thread.run_batch(batch)
 
     def close_in_process(self, thread: StoppedThread) -> None:
-        thread.run_system_call(Call.CLOSE, self._number)
+        thread.run_system_call(Call.CLOSE, self.number)
 
     def _add_receive_call(self, batch: CallBatch, is_close_on_exec: bool) -> None:
         control_bytes = socket.CMSG_LEN(4)
         control_address = batch.add_data(bytes(control_bytes))
         header = _MESSAGE_HEADER.pack(0, 0, 0, 0, control_address, control_bytes, 0)
         flags = socket.MSG_DONTWAIT | (socket.MSG_CMSG_CLOEXEC if is_close_on_exec else 0)
-        batch.add_call(Call.RECVMSG, self._number, header, flags)
+        batch.add_call(Call.RECVMSG, self.number, header, flags)

@@ -16,6 +16,7 @@ from tideover.image import arch
 from tideover.image.contents import PagePlan, PageSections, open_descriptor
 from tideover.image.errors import RestoreError
 from tideover.image.records import Vdso
+from tideover.support import procfs
 from tideover.support.address_space import RUNTIME_ADDRESSES
 from tideover.support.libc import Call
 from tideover.support.procfs import Mapping
@@ -51,6 +52,21 @@ def save_vdso(
         raise RetryError(f"{owner} has moved or unmapped its vDSO")
     runs = pages.add_memory(section, process, [(code.start, code.end)])
     return Vdso(code.start, code.end - code.start, runs, _list_parts(mappings))
+
+
+def has_whole_vdso(pid: int) -> bool:
+    """Return whether process `pid` has the kernel's mappings as an exec places them."""
+    return _read_layout(pid) == _read_own_layout()
+
+
+@functools.cache
+def _read_own_layout() -> list[Part]:
+    return _read_layout(os.getpid())
+
+
+def _read_layout(pid: int) -> list[Part]:
+    parts = _list_parts(procfs.read_mappings(pid))
+    return parts and _shift_parts(parts, -parts[0][1])
 
 
 def park_vdso(batch: CallBatch, mappings: Sequence[Mapping]) -> list[Part]:
@@ -92,7 +108,7 @@ def _shift_parts(parts: list[Part], shift: int) -> list[Part]:
 
 
 def _add_move_calls(batch: CallBatch, parts: list[Part], shift: int) -> list[Part]:
-    for _, start, end in parts:
+    for _, start, end in parts if shift else ():
         size = end - start
         batch.add_call(Call.MREMAP, start, size, size, _MREMAP_TO_ADDRESS, start + shift)
     return _shift_parts(parts, shift)

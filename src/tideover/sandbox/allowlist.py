@@ -19,6 +19,7 @@ from tideover.tracing.batch import END_CALL
 from tideover.tracing.file_calls import SIZED_CALLS, WRITE_FLAGS, WRITING_CALLS
 from tideover.tracing.file_identities import LISTING_CALLS, STATUS_CALLS
 from tideover.tracing.kills import PR_SET_PDEATHSIG, SIGNAL_INDICES
+from tideover.tracing.tracer import ENDING_CALLS
 
 _OBSERVE, _REFUSE, _REFUSE_FOREIGN = TRACE, TRACE + 1, TRACE + 2
 
@@ -144,7 +145,7 @@ def create_filter(is_restored: bool, clock_cookie: int) -> bytes:
     if is_restored:
         names = "getpeername getsockname open openat"
         rules |= dict.fromkeys(
-            (*STATUS_CALLS, *LISTING_CALLS, *_parse_calls(names)), Rule(_OBSERVE)
+            (*STATUS_CALLS, *LISTING_CALLS, *ENDING_CALLS, *_parse_calls(names)), Rule(_OBSERVE)
         )
         rules |= dict.fromkeys(SOCKET_CALLS, Rule(_OBSERVE))
         families = _match_values(0, _SOCKET_FAMILIES, _OBSERVE)

@@ -1,13 +1,15 @@
 """Creates the namespaces of a sandbox."""
 
 import os
+import socket
 import time
 
 from tideover.support import procfs
 from tideover.support.libc import Call, call_kernel
 
-_CLONE_NEWTIME, _CLONE_NEWNS, _CLONE_NEWUTS = 1 << 7, 1 << 17, 1 << 26
-_CLONE_NEWIPC, _CLONE_NEWUSER, _CLONE_NEWPID = 1 << 27, 1 << 28, 1 << 29
+CLONE_NEWTIME, _CLONE_NEWNS, _CLONE_NEWUTS = 1 << 7, 1 << 17, 1 << 26
+_CLONE_NEWIPC, _CLONE_NEWUSER, CLONE_NEWPID = 1 << 27, 1 << 28, 1 << 29
+OTHER_NAMESPACES = _CLONE_NEWNS | _CLONE_NEWIPC | _CLONE_NEWUTS
 
 # DAC_OVERRIDE, SETPCAP, IPC_OWNER, SYS_CHROOT, SYS_PTRACE, SYS_ADMIN, SYS_TIME, CHECKPOINT_RESTORE
 _NEEDED_CAPABILITIES = sum(1 << number for number in (1, 8, 15, 18, 19, 21, 25, 40))
@@ -28,11 +30,30 @@ def enter_user_namespace() -> None:
     procfs.write_file("/proc/self/gid_map", f"{group_id} {group_id} 1")
 
 
+def create_user_namespace() -> int:
+    """Return the descriptor of a namespace as from `enter_user_namespace`, without entering it."""
+    connection, child_connection = socket.socketpair()
+    if (pid := os.fork()) == 0:
+        try:
+            enter_user_namespace()
+            socket.send_fds(child_connection, [b"\0"], [os.open("/proc/self/ns/user", os.O_RDONLY)])
+        finally:
+            os._exit(0)
+    child_connection.close()
+    with connection:
+        descriptors = socket.recv_fds(connection, 1, 1)[1]
+    os.waitpid(pid, 0)
+    if not descriptors:
+        raise OSError("cannot create a user namespace")
+    os.set_inheritable(descriptors[0], False)
+    return descriptors[0]
+
+
 def prepare_child_namespaces(
     monotonic_ns: int | None, boottime_ns: int | None, monotonic_raw_ns: int = 0
 ) -> None:
     """Make the next child pid 1, with clocks that continue from the given values."""
-    call_kernel(Call.UNSHARE, _CLONE_NEWPID | _CLONE_NEWTIME)
+    call_kernel(Call.UNSHARE, CLONE_NEWPID | CLONE_NEWTIME)
     # An offset is relative to the initial namespace. The new one has inherited the caller's.
     lines = procfs.read_file("/proc/self/timens_offsets").decode().splitlines()
     offsets = {name: int(s) * 10**9 + int(ns) for name, s, ns in map(str.split, lines)}
@@ -52,6 +73,6 @@ def prepare_child_namespaces(
 
 def enter_other_namespaces(hostname: str) -> None:
     """Give the caller its own mounts, System V objects and `hostname`."""
-    call_kernel(Call.UNSHARE, _CLONE_NEWNS | _CLONE_NEWIPC | _CLONE_NEWUTS)
+    call_kernel(Call.UNSHARE, OTHER_NAMESPACES)
     name = hostname.encode()
     call_kernel(Call.SETHOSTNAME, name, len(name))

@@ -17,11 +17,12 @@ import socket
 import sys
 import traceback
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 from tideover.errors import ConfigurationError, ProgramError
 from tideover.filesystem.device import FuseDescriptors
 from tideover.sandbox import allowlist, confinement, isolation, mounts, namespaces
+from tideover.sandbox.seeds import Seeds
 from tideover.sandbox.settings import SAVED_DIRECTORIES, SandboxSettings, is_below_any
 from tideover.support.libc import Call, call_kernel, open_signal_descriptor
 from tideover.tracing.arch import Registers
@@ -31,11 +32,18 @@ from tideover.tracing.tracer import Tracer
 STOP_SIGNAL = signal.SIGRTMAX
 
 # A scheduler or a shutdown sends these to every process of a node, and the agent acts on them.
-_NODE_SIGNALS = (signal.SIGHUP, signal.SIGINT, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2)
+NODE_SIGNALS = (signal.SIGHUP, signal.SIGINT, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2)
 _PR_SET_PDEATHSIG = 1
 _DESCRIPTOR_LIMIT = 1 << 16
 # A rank that sees the connection end may print errors, but one that waits for a reply needs that.
 _EXIT_TIMEOUT_MS = 100
+
+
+class RetainerAccess(NamedTuple):
+    """The channel that a `RetainerPool` serves, and the `user_namespace` of its factory."""
+
+    channel: socket.socket
+    user_namespace: int | None
 
 
 class Sandbox:
@@ -43,14 +51,20 @@ class Sandbox:
 
     Attributes:
         saved_directories: The private tmpfs mounts, which belong to an image.
+        seeds: Creates processes in retained address spaces, if the sandbox has retainers.
     """
 
-    def __init__(self) -> None:
+    def __init__(
+        self, retainer_channel: socket.socket | None = None, root_directory: str = "/"
+    ) -> None:
         self.tracer = Tracer(self._describe_refusal)
         self._is_isolated = False
         self.saved_directories = SAVED_DIRECTORIES
         cookie = self.tracer.clock_cookie
         self._filters = {item: allowlist.create_filter(item, cookie) for item in (False, True)}
+        self.seeds = None
+        if retainer_channel is not None:
+            self.seeds = Seeds(retainer_channel, self.tracer, root_directory, self._filters[True])
 
     def start_process(
         self,
@@ -105,6 +119,7 @@ def enter_sandbox(
     run_file_server: Callable[[FuseDescriptors], NoReturn] | None,
     kept_descriptors: Collection[int] = (),
     server_descriptors: Collection[int] = (),
+    retainers: RetainerAccess | None = None,
 ) -> Sandbox:
     """Return in pid 1 of a new sandbox. The caller must have a single thread.
 
@@ -116,15 +131,20 @@ def enter_sandbox(
         kept_descriptors: What pid 1 keeps, apart from the standard streams.
         server_descriptors: What the file server keeps, apart from standard error.
     """
-    signal.pthread_sigmask(signal.SIG_BLOCK, (*_NODE_SIGNALS, STOP_SIGNAL))
+    signal.pthread_sigmask(signal.SIG_BLOCK, (*NODE_SIGNALS, STOP_SIGNAL))
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-    _raise_descriptor_limit()
+    raise_descriptor_limit()
     parent = _open_process(os.getppid()) if os.getppid() else None
-    server_pid = connection = fuse_descriptor = None
+    server_pid = connection = fuse_descriptor = retainer_channel = None
+    if retainers is not None:
+        retainer_channel = retainers.channel
+        kept_descriptors = (*kept_descriptors, retainer_channel.fileno())
     if run_file_server is not None:
         server_pid, connection = _start_file_server(run_file_server, server_descriptors)
     with _explain_failure():
-        if namespaces.needs_user_namespace():
+        if retainers is not None and retainers.user_namespace is not None:
+            call_kernel(Call.SETNS, retainers.user_namespace, 0)
+        elif namespaces.needs_user_namespace():
             namespaces.enter_user_namespace()
         namespaces.prepare_child_namespaces(
             settings.monotonic_ns, settings.boottime_ns, settings.monotonic_raw_ns
@@ -151,7 +171,7 @@ def enter_sandbox(
         _restrict_imports(settings.read_only_directories)
     os.chroot(settings.mount_directory)
     os.chdir("/")
-    return Sandbox()
+    return Sandbox(retainer_channel, settings.mount_directory)
 
 
 @contextlib.contextmanager
@@ -164,7 +184,7 @@ def _explain_failure() -> Iterator[None]:
         ) from error
 
 
-def _raise_descriptor_limit() -> None:
+def raise_descriptor_limit() -> None:
     """The runtime's descriptors in a rank lie above the usual soft limit of 1024."""
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     soft_limit = max(soft_limit, min(hard_limit, _DESCRIPTOR_LIMIT))

@@ -18,6 +18,7 @@ _NUMBER_OFFSET, _ARCHITECTURE_OFFSET, _ARGUMENTS_OFFSET = 0, 4, 16  # In struct 
 _ALL_BITS = 0xFFFFFFFF
 _SET_MODE_FILTER = 1
 _FLAG_SPEC_ALLOW = 4  # Before Linux 5.16 a filter otherwise turns on slow speculation barriers.
+INSTALL_CALL = (Call.SECCOMP, _SET_MODE_FILTER, _FLAG_SPEC_ALLOW)  # The header follows.
 _INSTRUCTION = struct.Struct("HBBI")
 
 
@@ -71,8 +72,12 @@ def compile_filter(rules: Mapping[int, Rule], other_rule: Rule, foreign_action: 
 def install_filter(program: bytes) -> None:
     """Apply `program` to this thread and all its descendants."""
     buffer = ctypes.create_string_buffer(program, len(program))
-    header = struct.pack("HP", len(program) // _INSTRUCTION.size, ctypes.addressof(buffer))
-    call_kernel(Call.SECCOMP, _SET_MODE_FILTER, _FLAG_SPEC_ALLOW, header)
+    call_kernel(*INSTALL_CALL, encode_header(program, ctypes.addressof(buffer)))
+
+
+def encode_header(program: bytes, address: int) -> bytes:
+    """Return the `struct sock_fprog` of a copy of `program` at `address`."""
+    return struct.pack("HP", len(program) // _INSTRUCTION.size, address)
 
 
 def _compile_search(ranges: Sequence[tuple[int, Rule]]) -> list[bytes]:

@@ -72,6 +72,7 @@ class RankTrees:
             root_pids=self.root_pids,
             first_rank=settings.first_rank,
             permits_connection_reset=settings.may_reset_connections,
+            retained_memory=sandbox.seeds,
         )
 
     @property

@@ -10,7 +10,7 @@ from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.filesystem.server import run_file_server
 from tideover.image import read_clocks
 from tideover.mpi.settings import MpiSettings
-from tideover.sandbox.sandbox import enter_sandbox
+from tideover.sandbox.sandbox import RetainerAccess, enter_sandbox
 from tideover.sandbox.settings import RUNTIME_DIRECTORY, SandboxSettings, list_read_only_directories
 from tideover.supervisor import messages
 from tideover.supervisor.pieces import GroupReader, GroupState
@@ -20,7 +20,7 @@ from tideover.support.address_space import get_first_runtime_descriptor
 from tideover.support.channel import receive_message, send_message
 
 
-def run_group(channel: socket.socket) -> NoReturn:
+def run_group(channel: socket.socket, retainers: RetainerAccess) -> NoReturn:
     """Become the keeper of a sandbox, whose first process serves the agent on `channel`."""
     try:
         start, descriptors = receive_message(channel, decoder)
@@ -28,7 +28,7 @@ def run_group(channel: socket.socket) -> NoReturn:
         os._exit(0)
     assert isinstance(start, messages.Start)
     try:
-        _run_sandbox(channel, start, *descriptors)
+        _run_sandbox(channel, retainers, start, *descriptors)
     except CorruptDataError as error:
         send_message(channel, messages.Restored(0, str(error)))
     except ConfigurationError as error:
@@ -40,6 +40,7 @@ def run_group(channel: socket.socket) -> NoReturn:
 
 def _run_sandbox(
     channel: socket.socket,
+    retainers: RetainerAccess,
     start: messages.Start,
     words_descriptor: int,
     server_descriptor: int,
@@ -88,6 +89,7 @@ def _run_sandbox(
         lambda fuse_descriptors: run_file_server(files, fuse_descriptors, server_descriptor),
         kept_descriptors=(channel.fileno(), words_descriptor, *piece_descriptors),
         server_descriptors=(server_descriptor,),
+        retainers=retainers,
     )
     mpi_settings = MpiSettings(
         rank_count=settings.rank_count,

@@ -20,6 +20,7 @@ _PEEK_COUNT = 64
 class Request(enum.IntEnum):
     CONT = 7
     SINGLESTEP = 9
+    DETACH = 17
     SYSCALL = 24
     GETEVENTMSG = 0x4201
     GETSIGINFO = 0x4202

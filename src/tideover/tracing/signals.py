@@ -30,6 +30,15 @@ def has_handler(pid: int, number: int) -> bool:
     return bool(int(procfs.read_status(pid)["SigCgt"], 16) >> number - 1 & 1)
 
 
+def is_fatal(pid: int, number: int) -> bool:
+    """Return whether the delivery of signal `number` ends the process."""
+    status = procfs.read_status(pid)
+    is_default = not (int(status["SigCgt"], 16) | int(status["SigIgn"], 16)) >> number - 1 & 1
+    return (
+        is_default and not signal.SIGCHLD <= number <= signal.SIGURG and number != signal.SIGWINCH
+    )
+
+
 class SignalFilter:
     """Drops signals from outside, without losing one that the kernel has merged into them.
 

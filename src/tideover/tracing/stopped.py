@@ -273,8 +273,8 @@ class StoppedProcess:
         """End this single-threaded process with `wait_status`, except for its core dump bit."""
         number = os.WTERMSIG(wait_status) if os.WIFSIGNALED(wait_status) else 0
         batch = CallBatch()
-        batch.add_call(Call.PRCTL, _PR_SET_DUMPABLE, 0)
         if number not in (0, signal.SIGKILL):
+            batch.add_call(Call.PRCTL, _PR_SET_DUMPABLE, 0)
             batch.add_call(Call.RT_SIGACTION, number, bytes(32), 0, 8)
         self.leader.run_batch(batch)
         address = CONTROL_ADDRESSES.start + arch.BATCH_SYSTEM_CALL_OFFSET

@@ -14,11 +14,11 @@ from tideover.support import procfs
 from tideover.support.libc import Call
 from tideover.tracing import kills, ptrace, safe_points
 from tideover.tracing.affinity import AFFINITY_CALLS, HiddenAffinities
-from tideover.tracing.arch import Registers
-from tideover.tracing.batch import CallBatch
+from tideover.tracing.arch import BATCH_SYSTEM_CALL_OFFSET, Registers
+from tideover.tracing.batch import CONTROL_ADDRESSES, CallBatch
 from tideover.tracing.observed_calls import SENDING_CALLS, ObservedCalls
 from tideover.tracing.ptrace import Event, Request
-from tideover.tracing.signals import SignalFilter, has_handler
+from tideover.tracing.signals import SignalFilter, has_handler, is_fatal
 from tideover.tracing.statuses import StatusQueue
 from tideover.tracing.stopped import StoppedProcess, TracedTrees
 from tideover.tracing.tracee import Tracee
@@ -28,6 +28,7 @@ from tideover.tracing.tracee import Tracee
 CallPolicy = Callable[[int, Registers, int], str | None]
 
 EXECUTION_FAILURE_CODE = 127
+ENDING_CALLS = (Call.EXECVE, Call.EXECVEAT, Call.EXIT_GROUP)  # These give up the address space.
 _EXIT_POLL_SECONDS = 0.05  # The exit of a main thread before its other threads sends no SIGCHLD.
 _VDSO_LOOP_SECONDS = 0.001
 _SIGNAL_BURST_SECONDS = 1.0
@@ -79,6 +80,7 @@ class Tracer:
         self._refusals: dict[int, str] = {}
         self._vdso_exits: dict[int, safe_points.VdsoExit] = {}
         self._trap_ignoring_pids: set[int] = set()
+        self._exit_callbacks: dict[int, Callable[[], None]] = {}
         self._is_freezing = False
 
     def fileno(self) -> int:
@@ -148,6 +150,48 @@ class Tracer:
         process.leader.registers = ptrace.read_registers(pid)
         process.leader.map_control_area()
         return process
+
+    def watch_child(self, pid: int) -> None:
+        """Report the exit of the child `pid`, as if `start_process` had returned it."""
+        self._root_pids.add(pid)
+
+    def is_stopped(self, process: StoppedProcess) -> bool:
+        """Return whether `process` is still frozen, and has not been killed."""
+        is_frozen = self._trees.processes.get(process.pid) is process
+        return is_frozen and self._confirm_hold(self._tracees[process.pid])
+
+    def kill_process(self, process: StoppedProcess) -> None:
+        """End the single-threaded `process`, without an event."""
+        os.kill(process.pid, signal.SIGKILL)
+        while os.WIFSTOPPED(self._statuses.take_status(process.pid)):
+            pass
+        self._forget_thread(process.pid)
+
+    def detach_process(self, process: StoppedProcess) -> None:
+        """Leave the single-threaded `process`, whose signals are blocked, to `attach_process`."""
+        address = CONTROL_ADDRESSES.start + BATCH_SYSTEM_CALL_OFFSET
+        registers = process.leader.registers.prepare_call(address, Call.PAUSE, ())
+        ptrace.write_registers(process.pid, registers)
+        ptrace.send_request(Request.DETACH, process.pid)
+        self._forget_thread(process.pid)
+
+    def attach_process(self, pid: int) -> StoppedProcess:
+        """Trace a process that another tracer has detached. It stays frozen until `thaw`."""
+        self._is_freezing = True
+        ptrace.seize_process(pid)
+        tracee = self._tracees[pid] = Tracee(pid, pid)
+        tracee.interrupt()
+        if not os.WIFSTOPPED(status := self._statuses.take_status(pid)):
+            raise ProcessLookupError(f"process {pid} ended with wait status {status:#x}")
+        tracee.is_held = True
+        return StoppedProcess(self._trees, [tracee])
+
+    def call_before_exit(self, pid: int, callback: Callable[[], None]) -> None:
+        """Call `callback` once, before the restored process `pid` gives up its address space.
+
+        Only after a SIGKILL from outside, or the exit(2) of its last thread, does the call follow.
+        """
+        self._exit_callbacks[pid] = callback
 
     def freeze(self, timeout_seconds: float) -> dict[int, StoppedProcess]:
         """Stop every thread, and return the live processes, parents first.
@@ -285,13 +329,17 @@ class Tracer:
                 self._handle_stop(self._get_tracee(tid), status)
 
     def _handle_death(self, tid: int, status: int) -> None:
-        if tid in self._tracees and self._tracees[tid].pid == tid:
-            is_foreign_kill = status == signal.SIGKILL and tid not in self._calls.killed_pids
-            if tid in self._root_pids:
-                self._events.append(Exited(tid, status))
-            elif is_foreign_kill:
-                self._events.append(Killed(tid))
+        self._run_exit_callbacks([tid])
+        is_process = tid in self._tracees and self._tracees[tid].pid == tid
+        if tid in self._root_pids:
+            self._events.append(Exited(tid, status))
+        elif is_process and status == signal.SIGKILL and tid not in self._calls.killed_pids:
+            self._events.append(Killed(tid))
         self._forget_thread(tid)
+
+    def _run_exit_callbacks(self, pids: Iterable[int]) -> None:
+        for pid in self._exit_callbacks.keys() & pids:
+            self._exit_callbacks.pop(pid)()
 
     def _get_tracee(self, tid: int) -> Tracee:
         if tid not in self._tracees:
@@ -375,6 +423,10 @@ class Tracer:
         self._calls.begin_call(tracee, registers)
         kill_target = kills.find_kill_target(tracee.pid, registers)
         self._calls.record_kill(kill_target)
+        if registers.call_number in ENDING_CALLS:
+            self._run_exit_callbacks([tracee.pid])
+        elif kill_target is not None:
+            self._run_exit_callbacks(self._calls.killed_pids)
         self._resume(tracee)
         if registers.call_number in SENDING_CALLS:
             # The signal must be recorded before its delivery is handled. The call does not block.
@@ -405,6 +457,8 @@ class Tracer:
             tracee.wait = None
         if own_info is None or ptrace.read_queued_signals(tid, is_shared=True):
             self._interrupt_other_threads(tracee, is_from_outside=own_info is None)
+        if own_info is not None and tracee.pid in self._exit_callbacks and is_fatal(tid, number):
+            self._run_exit_callbacks([tracee.pid])
         self._resume(tracee, 0 if own_info is None else number)
 
     def _interrupt_other_threads(self, tracee: Tracee, is_from_outside: bool) -> None:

@@ -4,9 +4,6 @@ import asyncio
 import contextlib
 import os
 import signal
-import socket
-import subprocess
-import sys
 from collections import deque
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
@@ -14,13 +11,13 @@ from typing import Any, TypeVar
 import msgspec
 
 from tideover.agent.context import NodeContext
+from tideover.agent.sandboxes.fork_server import ForkServerLink
 from tideover.agent.stdin import fetch_stdin
 from tideover.sandbox.sandbox import STOP_SIGNAL
-from tideover.supervisor import messages
+from tideover.supervisor import fork_messages, messages
 from tideover.support.async_channel import AsyncChannel
 from tideover.support.channel import create_socket_pair
-from tideover.support.libc import create_memory_file, open_process_descriptor
-from tideover.support.notice_signals import NOTICE_SIGNALS
+from tideover.support.libc import Call, call_kernel, create_memory_file
 from tideover.support.tasks import run_in_thread
 
 ExpectedReply = TypeVar("ExpectedReply", bound=messages.Reply)
@@ -28,8 +25,9 @@ ExpectedReply = TypeVar("ExpectedReply", bound=messages.Reply)
 _decoder: msgspec.msgpack.Decoder[messages.Reply | messages.Event] = msgspec.msgpack.Decoder(
     messages.Reply | messages.Event
 )
-# A scheduler sends these to all of a node's processes. The sandbox inherits them as blocked.
-_NODE_SIGNALS = (*NOTICE_SIGNALS, signal.SIGINT)
+_status_decoder: msgspec.msgpack.Decoder[fork_messages.Status] = msgspec.msgpack.Decoder(
+    fork_messages.Status
+)
 
 
 class SandboxEndedError(ConnectionError):
@@ -37,14 +35,17 @@ class SandboxEndedError(ConnectionError):
 
 
 class Incarnation:
-    """Starts the supervisor in a new interpreter, whose memory has never held the job's token.
+    """Has `fork_server` start a keeper, which creates the sandbox when it receives `Start`.
 
     Attributes:
         exit_code: Resolves once the sandbox has no process left.
     """
 
     def __init__(
-        self, environment: dict[str, str], handle_event: Callable[[messages.Event], None]
+        self,
+        fork_server: ForkServerLink,
+        instance_id: str,
+        handle_event: Callable[[messages.Event], None],
     ) -> None:
         self._loop = asyncio.get_running_loop()
         self.exit_code: asyncio.Future[int] = self._loop.create_future()
@@ -54,9 +55,14 @@ class Incarnation:
         agent_end, supervisor_end = create_socket_pair()
         self._channel = AsyncChannel(agent_end, _decoder, self._handle_message)
         self.send = self._channel.send
-        self._process: subprocess.Popen[bytes] | None = None
-        start = run_in_thread(_start_supervisor, supervisor_end, environment)
-        start.add_done_callback(self._watch_process)
+        self._keeper: int | None = None  # Its pidfd.
+        self._keeper_code = -signal.SIGKILL.value  # If the fork server is lost.
+        agent_end, server_end = create_socket_pair()
+        self._status = AsyncChannel(
+            agent_end, _status_decoder, self._handle_status, self._wait_for_exit
+        )
+        with supervisor_end, server_end:
+            fork_server.start_keeper(instance_id, supervisor_end, server_end)
 
     @property
     def is_awaited(self) -> bool:
@@ -91,16 +97,24 @@ class Incarnation:
         self._channel.read_available()
         self._is_killed = True
         self._channel.close()
-        if self._process and not self.exit_code.done():
+        if self._keeper is not None:
             with contextlib.suppress(ProcessLookupError):
-                os.kill(self._process.pid, STOP_SIGNAL)
+                call_kernel(Call.PIDFD_SEND_SIGNAL, self._keeper, STOP_SIGNAL, None, 0)
 
-    def _watch_process(self, start: "asyncio.Future[subprocess.Popen[bytes]]") -> None:
-        self._process = process = start.result()
-        descriptor = open_process_descriptor(process.pid)
-        self._loop.add_reader(descriptor, self._handle_exit, process, descriptor)
+    def _handle_status(self, status: fork_messages.Status) -> None:
+        if isinstance(status, fork_messages.KeeperExited):
+            self._keeper_code = status.exit_code
+            return
+        self._keeper = self._status.received_descriptors.popleft()
         if self._is_killed:
             self.kill()
+
+    def _wait_for_exit(self) -> None:
+        """After the loss of the fork server, the keeper is still ending the sandbox."""
+        if self._keeper is None:
+            self._handle_exit()
+        else:
+            self._loop.add_reader(self._keeper, self._handle_exit)
 
     def _handle_message(self, message: messages.Reply | messages.Event) -> None:
         if isinstance(message, messages.Reply):
@@ -112,26 +126,14 @@ class Incarnation:
         elif not self._is_killed:
             self._handle_event(message)
 
-    def _handle_exit(self, process: "subprocess.Popen[bytes]", descriptor: int) -> None:
-        self._loop.remove_reader(descriptor)
-        os.close(descriptor)
+    def _handle_exit(self) -> None:
+        if self._keeper is not None:
+            self._loop.remove_reader(self._keeper)
+            os.close(self._keeper)
+            self._keeper = None
         self._channel.read_available()
         self._channel.close()
-        self.exit_code.set_result(process.wait())
+        self.exit_code.set_result(self._keeper_code)
         while self._replies:
             if not (future := self._replies.popleft()[2]).done():
                 future.set_exception(SandboxEndedError())
-
-
-def _start_supervisor(
-    connection: socket.socket, environment: dict[str, str]
-) -> "subprocess.Popen[bytes]":
-    """This blocks until the `exec`, and changes the signal mask of its thread."""
-    signal.pthread_sigmask(signal.SIG_BLOCK, _NODE_SIGNALS)
-    with connection:
-        return subprocess.Popen(
-            [sys.executable, "-P", "-m", "tideover.supervisor"],
-            stdin=connection.fileno(),
-            stdout=subprocess.DEVNULL,
-            env=environment,
-        )

@@ -14,6 +14,7 @@ from tideover.agent.evidence import report_evidence
 from tideover.agent.files.service import FileService
 from tideover.agent.sandboxes.capture import Capture
 from tideover.agent.sandboxes.cuts import SandboxCuts
+from tideover.agent.sandboxes.fork_server import ForkServerLink
 from tideover.agent.sandboxes.group_settings import create_group_settings
 from tideover.agent.sandboxes.incarnation import Incarnation
 from tideover.agent.sandboxes.link_messages import LinkLost
@@ -42,6 +43,7 @@ class SandboxInstance:
     def __init__(
         self,
         context: NodeContext,
+        fork_server: ForkServerLink,
         start: instructions.StartInstance,
         plan: Plan,
         print_lines: Callable[[LinesPrinted], None],
@@ -49,6 +51,7 @@ class SandboxInstance:
     ) -> None:
         self.instance_id, self.group = start.instance_id, start.group
         self._context = context
+        self._fork_server = fork_server
         self._print_lines = print_lines
         self._print_error_text = print_error_text
         self._directory = Path(context.settings.work_directory, f"{start.instance_id}-root")
@@ -191,7 +194,9 @@ class SandboxInstance:
         """Start a supervisor. Return its settings, and the file server's end of its channel."""
         file_settings, file_channel = self.files.start_server(file_piece, checkpoint_id)
         settings = create_group_settings(self._context, self.group, self._directory, file_settings)
-        self._incarnation = incarnation = Incarnation(settings.environment, self._handle_event)
+        self._incarnation = incarnation = Incarnation(
+            self._fork_server, self.instance_id, self._handle_event
+        )
         incarnation.exit_code.add_done_callback(lambda _: self._handle_exit(incarnation))
         if self.group == 0 and settings.stdin_path is None:
             task = self._context.tasks.start(incarnation.supply_stdin(self._context))
@@ -300,6 +305,7 @@ class SandboxInstance:
     async def _clean_up(self, incarnation: Incarnation | None) -> None:
         if incarnation:
             await incarnation.exit_code
+        self._fork_server.release_instance(self.instance_id)
         self.files.close()
         os.close(self.limit.descriptor)
         await run_in_thread(shutil.rmtree, self._directory, True)

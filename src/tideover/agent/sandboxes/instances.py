@@ -1,6 +1,7 @@
 """All instances of one node: starts them, samples them and finds the one that a peer asks for."""
 
 import asyncio
+import os
 import socket
 import time
 from collections.abc import Callable
@@ -8,6 +9,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from tideover.agent.context import NodeContext
+from tideover.agent.sandboxes.fork_server import ForkServerLink
 from tideover.agent.sandboxes.instance import SandboxInstance
 from tideover.agent.sandboxes.slowdown import Slowdown, SlowdownMeter, StepMark
 from tideover.agent.supervisor_messages import ErrorTextPrinted, LinesPrinted
@@ -19,6 +21,7 @@ from tideover.connections.requests import (
 from tideover.protocol import history, instructions
 from tideover.protocol.messages import BackgroundWork, Plan, PlanHeader, Progress
 from tideover.protocol.steps import Stage, get_step
+from tideover.sandbox.environment import create_rank_environment
 
 # A peer's connection waits this many failure timeouts for this node to learn the same plan.
 PLAN_TIMEOUTS = 4
@@ -40,6 +43,9 @@ class Instances:
         self._failed_instances: dict[str, SandboxInstance] = {}
         self.plan = Plan(PlanHeader(), (None,) * context.settings.parameters.group_count)
         self.slowdown = SlowdownMeter(self._record_slowdown)
+        self.fork_server = ForkServerLink(
+            lambda: create_rank_environment(os.environ, context.settings.program.passed_variables)
+        )
         self._stopped_at = 0.0
         self._sampled_mark: StepMark | None = None
         self._context = context
@@ -111,7 +117,12 @@ class Instances:
         instance_id = instruction.instance_id
         if isinstance(instruction, instructions.StartInstance):
             self.instances[instance_id] = SandboxInstance(
-                self._context, instruction, self.plan, self._print_lines, self._print_error_text
+                self._context,
+                self.fork_server,
+                instruction,
+                self.plan,
+                self._print_lines,
+                self._print_error_text,
             )
             self.instances[instance_id].set_gate(self._gate_step)
         else:
