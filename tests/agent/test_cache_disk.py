@@ -2,20 +2,21 @@
 
 import asyncio
 import errno
+import fcntl
 import os
 from unittest.mock import Mock
 
 import psutil
 import pytest
 
-from tests.agent.test_peer_transfer import CHANGED_PIECE, PIECE, NodePair
+from tests.agent.caches import NodePair, add_bundle, capture_pages, read_pages
+from tests.agent.test_peer_transfer import CONTENT, PIECE
 from tideover.agent.cache.buffers import BufferPool, get_capacity
 from tideover.agent.cache.capacity import compute_default_budget
-from tideover.agent.cache.transfers import Transfers
 from tideover.agent.startup.file_systems import is_in_memory
 from tideover.errors import ConfigurationError
-from tideover.protocol.instructions import StartFetch
 
+CHANGED_PIECE = b"changed" + PIECE[7:]
 CAPACITY = get_capacity(len(PIECE))
 
 
@@ -32,7 +33,11 @@ def fetch_pieces(nodes, *pieces):
     async def run():
         locations = []
         for index, piece in enumerate(pieces):
-            copy, _ = await nodes.fetch(await nodes.capture(str(index), piece))
+            copy, _ = await nodes.fetch(
+                await add_bundle(nodes.source.cache, (str(index), 0), [piece])
+            )
+            if copy is None:
+                raise ConfigurationError(nodes.target.events[-1].message)
             assert bytes(copy.get_view(0)) == piece
             locations.append(copy.buffers[0].is_in_memory)
             nodes.target.cache.release((str(index - 1), 0))
@@ -56,7 +61,7 @@ def test_only_a_replica_on_a_node_with_ranks_yields_the_memory(
     tmp_path, budget_bundle_count, local_groups, is_in_memory
 ):
     nodes = create_nodes(tmp_path, budget_bundle_count, local_groups)
-    # The third copy overwrites the first, whose pages the comparison has read.
+    # The third copy overwrites the first.
     assert fetch_pieces(nodes, PIECE, CHANGED_PIECE, PIECE[::-1]) == [is_in_memory] * 3
 
 
@@ -100,12 +105,14 @@ def test_failing_disk_is_blamed_on_this_node_and_gives_no_copy(tmp_path, monkeyp
     nodes = create_nodes(tmp_path, 0, {1})
 
     async def run():
-        bundle = await nodes.capture("a", PIECE)
+        bundle = await add_bundle(nodes.source.cache, ("a", 0), [PIECE])
         monkeypatch.setattr(os, "pwrite", raise_error(errno.EIO))
-        with pytest.raises(ConfigurationError, match="write to its disk: Input/output error"):
-            await nodes.fetch(bundle)
+        await nodes.fetch(bundle)
 
     asyncio.run(run())
+    (failure,) = nodes.target.events
+    assert failure.cause == "cache"
+    assert "write to its disk: Input/output error" in failure.message
     assert not nodes.target.cache.bundles
 
 
@@ -127,18 +134,44 @@ def test_disk_that_is_mounted_over_a_tmpfs_is_not_memory(tmp_path, monkeypatch):
     assert not is_in_memory(tmp_path)
 
 
-def test_replica_with_a_deferred_write_error_is_not_reported_as_held(tmp_path, monkeypatch):
+@pytest.mark.parametrize("has_pages", [False, True])
+def test_replica_with_a_deferred_write_error_is_not_held(tmp_path, monkeypatch, has_pages):
     nodes = create_nodes(tmp_path, 0, {1})
-    nodes.target.settings.piece_count = 1
+    nodes.target.cache.pool.memory_budget_bytes = has_pages * len(CONTENT) // 2
     monkeypatch.setattr(os, "fdatasync", raise_error(errno.EIO))
 
     async def run():
-        bundle = await nodes.capture("a", PIECE)
-        order = StartFetch(bundle.key, Mock(), None)
-        Transfers(nodes.target).start_fetch(order)
-        await nodes.target.tasks.start.call_args.args[0]
-        await asyncio.gather(*nodes.senders)
+        if has_pages:
+            await nodes.fetch(await capture_pages(nodes.source.cache, ("a", 0), CONTENT))
+        else:
+            await nodes.fetch(await add_bundle(nodes.source.cache, ("a", 0), [PIECE]))
 
     asyncio.run(run())
-    assert nodes.target.submit.call_args.args[0].cause == "cache"
+    assert [event.cause for event in nodes.target.events] == ["cache"]
     assert not nodes.target.cache.bundles
+
+
+def test_pages_go_to_a_disk_without_direct_io(tmp_path, monkeypatch):
+    nodes = create_nodes(tmp_path, 0, {1})
+    monkeypatch.setattr(fcntl, "fcntl", raise_error(errno.EINVAL))
+
+    async def run():
+        copy, _ = await nodes.fetch(await capture_pages(nodes.source.cache, ("a", 0), CONTENT))
+        assert await read_pages(nodes.target.cache, copy) == [CONTENT]
+
+    asyncio.run(run())
+
+
+def test_pages_that_find_no_room_are_refused_and_take_none(tmp_path):
+    nodes = create_nodes(tmp_path, 1, {0})
+    store, nodes.target.cache.pool.has_disk = nodes.target.cache.page_store, False
+
+    async def run():
+        await nodes.fetch(await capture_pages(nodes.source.cache, ("a", 0), CONTENT))
+
+    asyncio.run(run())
+    (failure,) = nodes.target.events
+    assert failure.cause == "cache"
+    assert "--cache-directory" in failure.message
+    store.index.collect_garbage()
+    assert store.used_slots == 0

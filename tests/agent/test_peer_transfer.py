@@ -1,101 +1,113 @@
 """Copies between two caches over socket pairs."""
 
 import asyncio
-import socket
-from types import SimpleNamespace
-from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
-from tideover.agent.cache.buffers import BufferPool
-from tideover.agent.cache.bundles import Bundle, BundleCache
+from tests.agent.caches import (
+    NodePair,
+    add_bundle,
+    capture_pages,
+    create_pages,
+    damage_page,
+    read_pages,
+)
 from tideover.agent.cache.cores import MIN_SHARE_COUNT
-from tideover.agent.cache.peer_transfer import PeerFetch, send_pieces
-from tideover.errors import CorruptDataError
 from tideover.protocol import events
-from tideover.store.digests import PART_BYTES, compute_piece_digest
+from tideover.store.digests import PART_BYTES
 
 PIECE = np.random.default_rng(0).bytes(9 * PART_BYTES + 11)
-CHANGED_PIECE = PIECE[:PART_BYTES] + b"changed" + PIECE[PART_BYTES + 7 :]
-
-
-class NodePair:
-    def __init__(self, directory):
-        self.senders = []
-        network = SimpleNamespace(connect=self.connect, timeout_seconds=60)
-        self.source, self.target = (
-            Mock(network=network, events=[], received_bytes=0) for _ in range(2)
-        )
-        for node in (self.source, self.target):
-            node.cache = BundleCache(BufferPool(1 << 30, directory), node.events.append)
-            node.settings.parameters.replica_count = 2
-            node.settings.memory_share = 1.0
-
-    async def connect(self, node_id, address, request):
-        near, far = socket.socketpair()
-        near.setblocking(False)
-        self.senders.append(asyncio.create_task(send_pieces(self.source, far, request)))
-        return near
-
-    async def capture(self, checkpoint_id, piece, is_wave=False):
-        cache = self.source.cache
-        bundle = Bundle((checkpoint_id, 0), [cache.pool.acquire(len(piece))], [len(piece)])
-        bundle.is_wave = is_wave
-        bundle.get_view(0)[:] = piece
-        cache.add_unhashed(bundle)
-        await cache.compute_digests(bundle)
-        return bundle
-
-    async def fetch(self, source_bundle):
-        """Return the copy, and the number of bytes that crossed the link."""
-        self.source.outbound.reset_mock()
-        fetch = PeerFetch(self.target, source_bundle.key, Mock())
-        try:
-            entries = await fetch.run(lambda entries: None)
-        finally:
-            await asyncio.gather(*self.senders, return_exceptions=True)
-        bundle = Bundle(source_bundle.key, [fetch.buffers[0]], source_bundle.byte_counts)
-        bundle.part_digests = fetch.part_digests
-        self.target.cache.add_verified(bundle, entries)
-        assert entries[0].digest == compute_piece_digest(bundle.get_view(0))
-        return bundle, sum(call.args[0] for call in self.source.outbound.consume.call_args_list)
+PAGE_COUNT = 5000
+CONTENT = create_pages(range(1, PAGE_COUNT + 1))
 
 
 @pytest.fixture
 def nodes(tmp_path):
-    return NodePair(str(tmp_path))
+    return NodePair(tmp_path)
 
 
-def test_only_the_changed_parts_cross_the_link(nodes):
+def test_pieces_cross_the_link_in_several_streams(nodes):
     async def run():
-        first, sent_bytes = await nodes.fetch(await nodes.capture("a", PIECE))
-        assert (bytes(first.get_view(0)), sent_bytes) == (PIECE, len(PIECE))
+        copy, _ = await nodes.fetch(await add_bundle(nodes.source.cache, ("a", 0), [PIECE, b"b"]))
+        assert copy.list_views() == [PIECE, b"b"]
         assert len(nodes.senders) == MIN_SHARE_COUNT
-        grown_piece = CHANGED_PIECE + bytes(PART_BYTES)
-        second, sent_bytes = await nodes.fetch(await nodes.capture("b", grown_piece))
-        assert (bytes(second.get_view(0)), sent_bytes) == (grown_piece, 2 * PART_BYTES + 11)
 
     asyncio.run(run())
 
 
-def test_corrupt_base_is_reported_and_not_copied(nodes):
+@pytest.mark.parametrize("budgets", [(1 << 30, 1 << 30), (8 << 20, 1 << 30), (1 << 30, 8 << 20)])
+def test_each_page_crosses_the_link_once(nodes, budgets):
+    """Zeros, repeated pages, and pages of earlier checkpoints, other ranks and other groups."""
+    changed = create_pages(-value % 9000 if value % 3 else value for value in range(1, 3001))
+
     async def run():
-        base, _ = await nodes.fetch(await nodes.capture("a", PIECE))
-        base.get_view(0)[5] ^= 1
-        copy, _ = await nodes.fetch(await nodes.capture("b", CHANGED_PIECE))
-        assert bytes(copy.get_view(0)) == CHANGED_PIECE
-        assert events.BundleCorrupt(base.key) in nodes.target.events
+        for key, contents, expected_count in [
+            (("a", 0), [CONTENT, create_pages([0, 7, 9001, 9001, 0])], PAGE_COUNT + 1),
+            (("b", 0), [changed, CONTENT], 2000),
+            (("b", 1), [create_pages([9002]) + changed, create_pages([0])], 1),
+        ]:
+            bundle = await capture_pages(nodes.source.cache, key, *contents)
+            copy, page_count = await nodes.fetch(bundle)
+            assert await read_pages(nodes.target.cache, copy) == contents
+            assert page_count == expected_count
+            assert nodes.target.events[-1] == nodes.source.events[-1]
+
+    for node, budget_bytes in zip((nodes.source, nodes.target), budgets, strict=True):
+        node.cache.pool.memory_budget_bytes = budget_bytes
+    asyncio.run(run())
+
+
+def test_corrupt_page_of_the_receiver_is_reported_and_fetched_again(nodes):
+    async def run():
+        source, target = nodes.source.cache, nodes.target.cache
+        old, _ = await nodes.fetch(await capture_pages(source, ("a", 0), CONTENT))
+        damage_page(target, old, 5)
+        new, _ = await nodes.fetch(await capture_pages(source, ("b", 0), CONTENT))
+        assert not await target.verify(new)
+        assert nodes.target.events[-2:] == [events.BundleCorrupt(item.key) for item in (old, new)]
+        copy, page_count = await nodes.fetch(source.bundles["b", 0])
+        assert (await read_pages(target, copy), page_count) == ([CONTENT], 1)
 
     asyncio.run(run())
 
 
-def test_corruption_in_the_last_stream_is_reported_on_both_sides(nodes):
+@pytest.mark.parametrize("is_in_page", [False, True])
+def test_corruption_in_the_last_stream_is_reported_on_both_sides(nodes, is_in_page):
     async def run():
-        bundle = await nodes.capture("a", PIECE)
-        bundle.get_view(0)[-1] ^= 1
-        with pytest.raises(CorruptDataError, match="wrong digest"):
-            await nodes.fetch(bundle)
+        if is_in_page:
+            bundle = await capture_pages(nodes.source.cache, ("a", 0), CONTENT)
+            damage_page(nodes.source.cache, bundle, PAGE_COUNT - 1)
+        else:
+            bundle = await add_bundle(nodes.source.cache, ("a", 0), [PIECE])
+            bundle.get_view(0)[-1] ^= 1
+        assert (await nodes.fetch(bundle))[0] is None
+        (failure,) = nodes.target.events
+        assert failure.cause == "corrupt"
+        assert "wrong digest" in failure.message
         assert nodes.source.events.count(events.BundleCorrupt(bundle.key)) == 1
+
+    asyncio.run(run())
+
+
+def test_next_fetch_reuses_the_pages_of_a_cancelled_one(nodes, monkeypatch):
+    store = nodes.target.cache.page_store
+
+    def confirm_and_cancel(ids, slots):
+        monkeypatch.undo()
+        store.confirm_pages(ids, slots)
+        nodes.transfers.cancel_fetch(("a", 0))
+
+    async def run():
+        monkeypatch.setattr(store, "confirm_pages", confirm_and_cancel)
+        bundle = await capture_pages(nodes.source.cache, ("a", 0), CONTENT)
+        assert (await nodes.fetch(bundle))[0] is None
+        assert not nodes.target.events
+        copy, page_count = await nodes.fetch(bundle)
+        assert await read_pages(nodes.target.cache, copy) == [CONTENT]
+        assert page_count < PAGE_COUNT
+        nodes.target.cache.release(bundle.key)
+        store.index.collect_garbage()
+        assert store.used_slots == 0
 
     asyncio.run(run())

@@ -8,8 +8,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from tideover.agent.cache.buffers import BufferPool, get_capacity
+from tideover.agent.cache.buffers import BufferPool
 from tideover.agent.cache.bundles import BundleCache
+from tideover.agent.cache.mappings import HUGE_PAGE_BYTES
 from tideover.agent.cache.transfers import Transfers
 from tideover.agent.sandboxes.instances import Instances
 from tideover.connections.control import ControlConnections
@@ -39,11 +40,9 @@ def test_reset_by_a_closing_listener_is_reported_as_a_refusal():
     assert asyncio.run(connect_to_closing_listener()) == events.Disconnected("out:1", True)
 
 
-@pytest.mark.parametrize(
-    ("budget_piece_count", "buffer_count"), [(99, 12), (18, 6), (17, 3), (14, 0)]
-)
-def test_spare_reserves_the_bundles_that_the_budget_allows(
-    tmp_path, budget_piece_count, buffer_count
+@pytest.mark.parametrize(("budget_piece_count", "piece_count"), [(99, 9), (10, 6.6), (3, 0)])
+def test_spare_reserves_the_memory_that_the_budget_allows(
+    tmp_path, budget_piece_count, piece_count
 ):
     pool = BufferPool(budget_piece_count * PIECE_BYTES, str(tmp_path))
     context = SimpleNamespace(
@@ -54,7 +53,7 @@ def test_spare_reserves_the_bundles_that_the_budget_allows(
     supervisor = Instances(context, print_lines=None, print_error_text=None)
     for group_bytes in (0, 3 * PIECE_BYTES, 4 * PIECE_BYTES):
         supervisor.reserve_buffers(group_bytes)
-    assert pool.memory_bytes == buffer_count * get_capacity(PIECE_BYTES)
+    assert pool.memory_bytes == pytest.approx(piece_count * PIECE_BYTES, abs=HUGE_PAGE_BYTES)
 
 
 def test_preloading_starts_no_thread():

@@ -95,7 +95,7 @@ def test_growing_ranks_displace_free_buffers_then_replicas_then_own_bundles(tmp_
 
     async def run():
         await node.add_bundles(*keys)
-        node.pool.add_free([PIECE_BYTES])
+        node.pool.release(node.pool.acquire(PIECE_BYTES))
         for node.peak, expected_keys in [(300, keys), (500, keys[::2]), (700, keys[2:])]:
             await node.sample_once()
             assert node.list_keys_in_memory() == expected_keys

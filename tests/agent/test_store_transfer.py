@@ -5,44 +5,33 @@ import errno
 import functools
 import os
 import random
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import Mock
 
 import pytest
 
-from tideover.agent.cache.buffers import BufferPool, get_capacity
-from tideover.agent.cache.bundles import Bundle, BundleCache
+from tests.agent import caches
+from tideover.agent.cache.buffers import get_capacity
 from tideover.agent.cache.spill import spill_bundle
 from tideover.agent.cache.store_transfer import StoreFetch, Upload
-from tideover.errors import StoreError
+from tideover.errors import CorruptDataError, StoreError
 from tideover.store.digests import PART_BYTES
 from tideover.store.location import open_store
 from tideover.store.throttle import TokenBucket
 
 KEY = ("1-0-5", 0)
 PIECES = [random.Random(size).randbytes(size) for size in (2 * PART_BYTES + 11, 1000)]
+CONTENTS = [caches.create_pages(values) for values in (range(1200), [0, 3, 3, 0, 5000], [0])]
 BUNDLE_CAPACITY = sum(get_capacity(len(piece)) for piece in PIECES)
 
 
 def create_context(directory, memory_budget_bytes=1 << 30):
-    async def call_store(function, *arguments):
-        return function(*arguments)
-
-    context = Mock(job_id="id", call_store=call_store, outbound=TokenBucket(None))
-    context.save_events = AsyncMock()
+    context = caches.create_context(directory, memory_budget_bytes)
     context.store = open_store(str(directory), "job", create=True)
-    context.cache = BundleCache(BufferPool(memory_budget_bytes, str(directory)), Mock())
-    context.settings.parameters = Mock(heartbeat_seconds=0, replica_count=2)
     return context
 
 
 async def capture_bundle(cache, key=KEY):
-    byte_counts = list(map(len, PIECES))
-    bundle = Bundle(key, list(map(cache.pool.acquire, byte_counts)), byte_counts)
-    for index, piece in enumerate(PIECES):
-        bundle.get_view(index)[:] = piece
-    cache.add_unhashed(bundle)
-    await cache.compute_digests(bundle)
-    return bundle
+    return await caches.add_bundle(cache, key, PIECES)
 
 
 async def upload_and_fetch(context, bundle):
@@ -78,6 +67,47 @@ def test_interrupted_download_reads_each_byte_once(tmp_path, byte_count):
     assert asyncio.run(run()) == PIECES
     assert sum(sizes) == sum(map(len, PIECES))
     context.report_store_error.assert_called()
+
+
+async def upload_pages(context):
+    bundle = await caches.capture_pages(context.cache, KEY, *CONTENTS)
+    await Upload(context, bundle, TokenBucket(None)).run()
+
+
+async def fetch_pages(context):
+    fetch = StoreFetch(context, KEY)
+    await fetch.run(lambda entries: None)
+    return await caches.read_pages(context.cache, fetch)
+
+
+def test_pages_survive_the_store_and_interrupted_downloads(tmp_path):
+    asyncio.run(upload_pages(create_context(tmp_path)))
+    context = create_context(tmp_path, PART_BYTES)
+    interrupt_streams(context.store, 100_001)
+    assert asyncio.run(fetch_pages(context)) == CONTENTS
+
+
+@pytest.mark.parametrize(
+    "damage", [lambda data: data[:-1], lambda data: data + b"0", lambda data: b"0" + data[1:]]
+)
+def test_damaged_pages_in_the_store_are_refused(tmp_path, damage):
+    asyncio.run(upload_pages(create_context(tmp_path)))
+    path = next(tmp_path.rglob("0-0.pages"))
+    path.write_bytes(damage(path.read_bytes()))
+    with pytest.raises(CorruptDataError, match="does not match"):
+        asyncio.run(fetch_pages(create_context(tmp_path)))
+
+
+def test_damaged_page_is_not_uploaded(tmp_path):
+    async def run():
+        bundle = await caches.capture_pages(context.cache, KEY, *CONTENTS)
+        caches.damage_page(context.cache, bundle, 1100)
+        await Upload(context, bundle, TokenBucket(None)).run()
+
+    context = create_context(tmp_path)
+    with pytest.raises(CorruptDataError):
+        asyncio.run(run())
+    assert not [*tmp_path.rglob("0-0.pages"), *tmp_path.rglob("index/*")]
 
 
 def test_download_without_progress_fails_so_that_a_peer_can_be_tried(tmp_path):

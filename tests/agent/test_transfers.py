@@ -60,7 +60,7 @@ def test_corruption_of_a_replaced_copy_does_not_release_its_successor():
     async def report_both_copies():
         old_copy, new_copy = Bundle(key, [], []), Bundle(key, [], [])
         state.expect(key)
-        cache.add_verified(new_copy, [])
+        cache.add_verified(new_copy, [], MagicMock())
         cache.report_corruption(old_copy)
         assert key in state.digests
         cache.report_corruption(new_copy)
@@ -72,7 +72,7 @@ def test_corruption_of_a_replaced_copy_does_not_release_its_successor():
 def test_transfer_time_excludes_the_share_of_concurrent_fetches(monkeypatch):
     key, clock = ("1-0-1", 0), MagicMock(return_value=0.0)
     context = MagicMock(received_bytes=0)
-    context.cache.bundles = [key]
+    context.cache.bundles, context.cache.has_all_pages = [key], AsyncMock()
 
     async def fetch_beside_two_others(fetch, verify_entries):
         context.received_bytes, clock.return_value = 300, 6.0

@@ -50,7 +50,7 @@ def test_section_can_leave_out_a_page_that_a_store_has():
     tables = struct.pack("<2I4I", pages.ABSENT, 0, 0, 1, pages.ZERO_PAGE, 0)
     trailer = struct.pack("<QQQ8s", 1, 2, 4, pages.MAGIC)
     section = memoryview(second + b"".join(digests) + tables + trailer)
-    reader = PageReader(section, {digests[0]: memoryview(first)}.__getitem__)
+    reader = PageReader(section, lambda *run: {(0, 1): memoryview(first)}[run])
     assert read_pages(reader, 0, 4) == create_pages([1, 2, 0, 1])
     with pytest.raises(CorruptDataError, match=f"leaves out the page {digests[0].hex()}"):
         read_pages(PageReader(section), 0, 4)

@@ -18,8 +18,8 @@ from tideover.agent.cache.buffers import BufferPool, CacheError
 from tideover.agent.cache.bundles import BundleCache
 from tideover.agent.cache.capacity import get_initial_budget
 from tideover.agent.cache.cores import RankCores
-from tideover.agent.cache.peer_transfer import send_pieces
-from tideover.agent.cache.spill import spill_bundle
+from tideover.agent.cache.peer_sender import send_pieces
+from tideover.agent.cache.spill import prepare_capture, spill_bundle
 from tideover.agent.cache.transfers import Transfers
 from tideover.agent.context import NodeContext
 from tideover.agent.files.publications import FilePublications
@@ -289,6 +289,7 @@ class Agent:
                 self._publications.set_paused(instruction.is_paused)
             case instructions.ReleaseBundle():
                 context.cache.release(instruction.key)
+                context.tasks.start(prepare_capture(context.cache))
             case instructions.SpillBundle():
                 context.tasks.start(spill_bundle(context, context.cache.pin(instruction.key)))
             case instructions.PublishOutput():

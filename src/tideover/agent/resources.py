@@ -8,8 +8,7 @@ import time
 from msgspec.structs import replace
 
 from tideover.agent.cache import capacity
-from tideover.agent.cache.buffers import get_capacity
-from tideover.agent.cache.spill import shrink_cache
+from tideover.agent.cache.spill import prepare_capture, shrink_cache
 from tideover.agent.context import NodeContext
 from tideover.agent.local_faults import find_local_fault
 from tideover.agent.memory import count_oom_kills, read_memory
@@ -29,6 +28,8 @@ SAMPLE_SECONDS = 2.0
 IDLE_SAMPLE_SECONDS = 10.0
 # The period while the cache is larger than the memory that is still free.
 SHORTAGE_SAMPLE_SECONDS = 0.5
+# Sooner after a transfer, the release of the previous commit is about to free memory.
+MIN_QUIET_SECONDS = 0.5
 # The cache shrinks only if it exceeds its budget by this share, since the budget fluctuates.
 TOLERATED_EXCESS_SHARE = 0.03
 # A smaller cache, as a share of the node's memory, does not explain a kill.
@@ -62,11 +63,15 @@ class NodeResources:
         """Sample until cancelled."""
         context, pool = self._context, self._pool
         while True:
-            pool.own_bundle_bytes = self._get_own_bundle_bytes() or pool.own_bundle_bytes
+            pool.set_own_bundle_bytes(self._get_own_bundle_bytes() or pool.own_bundle_bytes)
             await run_in_thread(pool.update_budget)
-            max_bytes = int(pool.memory_budget_bytes * (1 + TOLERATED_EXCESS_SHARE))
-            if not self._is_budget_fixed and pool.memory_bytes > max_bytes:
-                await shrink_cache(context)
+            share = 1 + TOLERATED_EXCESS_SHARE * (not (self._is_budget_fixed or pool.has_refused))
+            if pool.memory_bytes > share * pool.memory_budget_bytes or (
+                pool.page_memory_bytes > share * pool.page_budget_bytes
+            ):
+                await shrink_cache(context.cache)
+            if time.monotonic() - context.cache.active_at > MIN_QUIET_SECONDS:
+                await prepare_capture(context.cache)
             seconds = IDLE_SAMPLE_SECONDS if context.ticker.is_idle else SAMPLE_SECONDS
             is_short = pool.memory_bytes > self.free_bytes
             await context.ticker.wait(SHORTAGE_SAMPLE_SECONDS if is_short else seconds)
@@ -104,7 +109,7 @@ class NodeResources:
             self._max_budget_bytes = self._pool.memory_budget_bytes = 0
             note = f"the piece cache of {context.settings.node_id} moves to its disk"
             context.record(history.Problem(message=note))
-            context.tasks.start(shrink_cache(context))
+            context.tasks.start(shrink_cache(context.cache))
             return message, None
         else:
             message += ". Use more nodes, or a --cache-directory on a disk"
@@ -112,18 +117,16 @@ class NodeResources:
 
     def _get_own_bundle_bytes(self) -> int:
         cache = self._context.cache
-        sizes = dict.fromkeys(cache.local_groups, 0)
-        for (_, group), bundle in cache.bundles.items():
-            if group in sizes:
-                sizes[group] = max(sizes[group], sum(map(get_capacity, bundle.byte_counts)))
-        return sum(sizes.values())
+        bundles = map(cache.list_complete, cache.local_groups)
+        return sum(max((item.count_bytes() for item in items), default=0) for items in bundles)
 
     def _measure_budget(self) -> int:
         """The pool calls this in a thread, while it allocates nothing."""
         context, pool = self._context, self._pool
         pool.disk_budget_bytes = capacity.measure_disk_budget(context)
         # A step may free or allocate an array between two reads, so the larger growth counts.
-        usages, restored_bytes = read_descendants(), pool.own_bundle_bytes * self.is_restoring
+        awaits_ranks = self.is_restoring or not context.cache.local_groups
+        usages, restored_bytes = read_descendants(), pool.own_bundle_bytes * awaits_ranks
         self.free_bytes = capacity.get_free_memory(context.settings)
         growth_bytes = max(
             self._growth.estimate_growth(item, restored_bytes)

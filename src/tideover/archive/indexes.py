@@ -23,9 +23,9 @@ class RankImage:
         ConfigurationError: The rank was not at a step boundary of `job.run`.
     """
 
-    def __init__(self, image: Image, rank: int, read_pages: Callable[[int], memoryview]) -> None:
+    def __init__(self, image: Image, rank: int, read_pages: Callable[[int], PageReader]) -> None:
         self.image, self._rank = image, rank
-        self._get_pages = functools.cache(lambda section: PageReader(read_pages(section)))
+        self._get_pages = functools.cache(read_pages)
         file_index = dict(image.links).get(os.fsencode(INDEX_PATH.format(rank=rank)))
         if file_index is None or not isinstance(file := image.files[file_index], SavedFile):
             raise ConfigurationError(f"rank {rank} has saved no state of job.run at this step")

@@ -10,16 +10,20 @@ import numpy as np
 from tideover.archive.indexes import RankImage
 from tideover.archive.released import piece as released
 from tideover.archive.released.jobs import is_released_checkpoint
+from tideover.checkpoint.pages import DIGEST_BYTES, PAGE_BYTES, ZERO_DIGEST, PageReader
 from tideover.checkpoint.piece import PieceLabel, PieceReader
 from tideover.errors import ConfigurationError, CorruptDataError, TideoverError
 from tideover.image.records import Image, decode_image
 from tideover.mpi.hosting.saved_format import SavedGroup, decode_group
+from tideover.paging import hash_pages
 from tideover.protocol.records import EXECUTABLE_KEY, Commit, EarlierCommit, JobDescription
 from tideover.store.base import RejectedRequestError, Store
 from tideover.store.checkpoints import CheckpointStore, PieceEntry
 from tideover.store.commit_log import CommitLog
+from tideover.store.digests import PART_BYTES
 from tideover.store.directory import MissingRootError
 from tideover.store.location import open_store
+from tideover.support.libc import get_address
 
 MAX_ATTEMPT_COUNT = 5
 
@@ -170,7 +174,7 @@ class CheckpointReader:
     def get_piece_size(self, rank: int) -> int:
         """Return the bytes of a rank's piece."""
         group, index = divmod(rank, self.job.description.group_size)
-        return self.read_entries(group)[index].byte_count
+        return self.read_entries(group)[index].total_bytes
 
     def download_piece(self, group: int, index: int) -> memoryview:
         """Return a piece that is verified against the commit record."""
@@ -201,8 +205,9 @@ class CheckpointReader:
         with self._lock:
             first_piece, image = self._open_group(group)
 
-        def read_pages(index: int) -> memoryview:
-            return (self._open_piece(group, index) if index else first_piece).sections["pages"]
+        def read_pages(index: int) -> PageReader:
+            section = (self._open_piece(group, index) if index else first_piece).sections["pages"]
+            return self._download_pages(group, index, section)
 
         return RankImage(image, rank, read_pages)
 
@@ -210,6 +215,26 @@ class CheckpointReader:
         """Return the requests and messages of a group of a checkpoint in format 3."""
         with self._lock:
             return decode_group(bytes(self._open_group(group)[0].sections["mpi"]))
+
+    def _download_pages(self, group: int, index: int, section: memoryview) -> PageReader:
+        reader = PageReader(section)
+        if not self.read_entries(group)[index].page_count:
+            return reader
+        digests = np.frombuffer(reader.digests, f"V{DIGEST_BYTES}")
+        positions = np.flatnonzero(digests != np.void(ZERO_DIGEST))
+        pages = np.zeros((len(digests), PAGE_BYTES), np.uint8)
+
+        def accept_pages(start: int, data: memoryview) -> bool:
+            selected = positions[start : start + len(data) // PAGE_BYTES]
+            pages[selected] = np.frombuffer(data, np.uint8).reshape(-1, PAGE_BYTES)
+            return hash_pages(get_address(data), len(selected)) == digests[selected].tobytes()
+
+        key, buffer = (self.commit.checkpoint_id, group), memoryview(bytearray(PART_BYTES))
+        try:
+            self._checkpoints.download_pages(key, index, len(positions), buffer, accept_pages)
+        except CorruptDataError as error:
+            raise self._explain_error(error) from error
+        return PageReader(section, lambda start, count: pages[start : start + count].ravel().data)
 
     def _read_group(self, group: int) -> tuple[PieceReader, Image]:
         piece = self._open_piece(group, 0)

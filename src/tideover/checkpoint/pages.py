@@ -24,7 +24,8 @@ ABSENT = ZERO_PAGE = 0xFFFF_FFFF
 MAGIC = b"TDPAGES\x03"  # The last byte is the format version.
 _INDEX_BYTES = 4
 _TRAILER = struct.Struct("<QQQ8s")
-_ZERO_DIGEST = xxh3_128_digest(bytes(PAGE_BYTES))
+ZERO_DIGEST = xxh3_128_digest(bytes(PAGE_BYTES))
+_MAX_FETCHED_PAGES = 512
 
 
 def compute_table_bytes(page_count: int) -> int:
@@ -38,10 +39,13 @@ def encode_trailer(stored_count: int, page_count: int) -> bytes:
 
 
 class PageReader:
-    """Reads `section`. `fetch_page(digest)` returns a page that the section leaves out."""
+    """Reads `section`, whose tables are `digests`, `locations` and `sequence`.
+
+    `fetch_pages(first_index, count)` returns the absent pages of consecutive digests.
+    """
 
     def __init__(
-        self, section: memoryview, fetch_page: Callable[[bytes], memoryview] | None = None
+        self, section: memoryview, fetch_pages: Callable[[int, int], memoryview] | None = None
     ) -> None:
         if len(section) < _TRAILER.size or section[-len(MAGIC) :] != MAGIC:
             raise CorruptDataError(f"a page section does not end with {MAGIC!r}")
@@ -55,10 +59,11 @@ class PageReader:
                 f"a page section has {len(section)} bytes, expected {expected_size}"
             )
         self._pages = section[:digest_offset]
-        self._digests = section[digest_offset:location_offset]
-        self._locations = section[location_offset:sequence_offset].cast("I")
-        self._sequence = section[sequence_offset : -_TRAILER.size].cast("I")
-        self._fetch_page = fetch_page
+        self.digests = section[digest_offset:location_offset]
+        self.locations = section[location_offset:sequence_offset].cast("I")
+        self.sequence = section[sequence_offset : -_TRAILER.size].cast("I")
+        self.stored_count: int = stored_count
+        self._fetch_pages = fetch_pages
 
     def iterate_runs(
         self, first_page: int, page_count: int
@@ -69,7 +74,7 @@ class PageReader:
                 f"pages {first_page} to {first_page + page_count} exceed a section"
                 f" of {self.page_count} pages"
             )
-        indices = self._sequence[first_page : first_page + page_count]
+        indices = self.sequence[first_page : first_page + page_count]
         start = 0
         while start < page_count:
             end, data = start + 1, None
@@ -77,7 +82,13 @@ class PageReader:
                 while end < page_count and indices[end] == ZERO_PAGE:
                     end += 1
             elif (location := self._get_location(indices[start])) == ABSENT:
-                data = self._fetch_absent_page(indices[start])
+                while (
+                    end < min(page_count, start + _MAX_FETCHED_PAGES)
+                    and indices[end] == indices[start] + end - start
+                    and self._get_location(indices[end]) == ABSENT
+                ):
+                    end += 1
+                data = self._fetch_absent_pages(indices[start], end - start)
             else:
                 while (
                     end < page_count
@@ -93,12 +104,12 @@ class PageReader:
 
     def _get_location(self, index: int) -> int:
         try:
-            return self._locations[index]
+            return self.locations[index]
         except IndexError:
             raise CorruptDataError(f"a page section has no digest with index {index}") from None
 
-    def _fetch_absent_page(self, index: int) -> memoryview:
-        digest = bytes(self._digests[index * DIGEST_BYTES : (index + 1) * DIGEST_BYTES])
-        if self._fetch_page is None:
+    def _fetch_absent_pages(self, index: int, count: int) -> memoryview:
+        if self._fetch_pages is None:
+            digest = self.digests[index * DIGEST_BYTES : (index + 1) * DIGEST_BYTES]
             raise CorruptDataError(f"a page section leaves out the page {digest.hex()}")
-        return self._fetch_page(digest)
+        return self._fetch_pages(index, count)

@@ -72,17 +72,24 @@ class PieceWriter:
         return self._offset + len(trailer)
 
 
+def find_section(piece: memoryview, name: str) -> memoryview | None:
+    """Return a section of a piece with any label, or None if it has no such section."""
+    if piece[-_SUFFIX.size :][: len(MAGIC)] != MAGIC:
+        return None
+    return PieceReader(piece, None).sections.get(name)
+
+
 class PieceReader:
     """Views of a piece's sections. Raises `CorruptDataError` unless the piece has `label`."""
 
-    def __init__(self, piece: memoryview, label: PieceLabel) -> None:
+    def __init__(self, piece: memoryview, label: PieceLabel | None) -> None:
         try:
             magic, header_bytes = _SUFFIX.unpack(piece[-_SUFFIX.size :])
             header_offset = max(len(piece) - _SUFFIX.size - header_bytes, 0)
             header = msgspec.msgpack.decode(piece[header_offset : -_SUFFIX.size], type=PieceHeader)
         except (struct.error, msgspec.DecodeError, UnicodeDecodeError) as error:
             raise CorruptDataError(f"the piece for {label} has no valid header: {error}") from error
-        if magic != MAGIC or header.label != label:
+        if magic != MAGIC or label not in (None, header.label):
             raise CorruptDataError(f"expected the piece for {label}, found {header.label}")
         for name, (offset, byte_count) in header.sections.items():
             if not 0 <= offset <= offset + byte_count <= header_offset:

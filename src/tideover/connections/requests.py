@@ -83,9 +83,9 @@ class ShadowRequest(Request, frozen=True):
 
 
 class PiecesRequest(Request, frozen=True):
-    """Asks for one of the shares into which `split_parts` divides a bundle.
+    """Opens one stream of a fetch. `share_index` selects the sender's core.
 
-    `peer_transfer` describes what follows.
+    `peer_sender` describes what follows.
     """
 
     key: BundleKey

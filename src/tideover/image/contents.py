@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from tideover.checkpoint.pages import PAGE_BYTES, PageReader
 from tideover.errors import CorruptDataError
 from tideover.image.records import PageRun
+from tideover.paging.page_files import PageFiles
 from tideover.support import procfs
 from tideover.support.alignment import round_up
 from tideover.support.libc import Call, get_address, transfer_memory
@@ -85,10 +86,13 @@ class PagePlan:
 
 
 class PageSections:
-    """The sections that a restore reads."""
+    """The sections that a restore reads. `files` has the pages that they leave out."""
 
-    def __init__(self, sections: Sequence[memoryview]) -> None:
-        self._readers = [PageReader(section) for section in sections]
+    def __init__(self, sections: Sequence[memoryview], files: PageFiles | None = None) -> None:
+        self._readers = [
+            PageReader(section, functools.partial(files.load_pages, index) if files else None)
+            for index, section in enumerate(sections)
+        ]
 
     def iterate_data(
         self, runs: Iterable[PageRun], includes_zeros: bool = False

@@ -20,11 +20,15 @@ from tideover.image.signals import restore_signals
 from tideover.image.state import Restoration
 from tideover.image.threads import restore_thread
 from tideover.image.transfer import DescriptorChannel
+from tideover.paging.page_files import PageFiles
 from tideover.tracing.stopped import StoppedProcess
 
 
 def restore_trees(
-    context: ImageContext, metadata: bytes | memoryview, page_sections: Sequence[memoryview]
+    context: ImageContext,
+    metadata: bytes | memoryview,
+    page_sections: Sequence[memoryview],
+    page_files: PageFiles | None = None,
 ) -> list[int | None]:
     """Return the pid of each rank, or None if it had exited. The trees are frozen until the thaw.
 
@@ -34,7 +38,7 @@ def restore_trees(
         RestoreError: This node cannot continue the image.
         CorruptDataError: `metadata` or a section is invalid.
     """
-    image, sections = decode_image(metadata), PageSections(page_sections)
+    image, sections = decode_image(metadata), PageSections(page_sections, page_files)
     if image.architecture != arch.ARCHITECTURE:
         raise RestoreError(f"the image is for {image.architecture}, not for {arch.ARCHITECTURE}")
     with (

@@ -79,6 +79,11 @@ def stream_line(target: int, source: int) -> None:
     raise NotImplementedError
 
 
+def prefetch_line(address: int) -> None:
+    """Start to load the cache line at `address`, which may be invalid."""
+    raise NotImplementedError
+
+
 def fence_memory() -> None:
     """Order every earlier load and store before every later one."""
     raise NotImplementedError

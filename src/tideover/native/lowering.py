@@ -269,6 +269,15 @@ def _stream_line(builder: Any, target: Any, source: Any) -> None:
     store.set_metadata("nontemporal", builder.module.add_metadata([ir.IntType(32)(1)]))
 
 
+def _prefetch_line(builder: Any, address: Any) -> None:
+    pointer, options = builder.inttoptr(address, _BYTE.as_pointer()), map(ir.IntType(32), (0, 3, 1))
+    arguments = (pointer, *options)  # A read of data, into all caches.
+    parameters = (item.type for item in arguments)
+    builder.call(
+        declare_function(builder.module, "llvm.prefetch.p0", ir.VoidType(), *parameters), arguments
+    )
+
+
 def _pause_processor(builder: Any) -> None:
     if platform.machine() == "x86_64":
         builder.call(declare_function(builder.module, "llvm.x86.sse2.pause", ir.VoidType()), ())
@@ -305,6 +314,7 @@ define_primitive(functions.multiply_long_doubles, functools.partial(_compute_lon
 define_primitive(functions.is_long_double_less, functools.partial(_compare_long_doubles, "<"))
 define_primitive(functions.is_long_double_equal, functools.partial(_compare_long_doubles, "=="))
 define_primitive(functions.stream_line, _stream_line)
+define_primitive(functions.prefetch_line, _prefetch_line)
 define_primitive(functions.fence_memory, lambda builder: builder.fence("seq_cst"))
 define_primitive(functions.pause_processor, _pause_processor)
 define_primitive(functions.add_atomically, _add_atomically)

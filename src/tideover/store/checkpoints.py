@@ -1,8 +1,8 @@
-"""Store-level checkpoints: one object per piece, and per bundle an index that is written last."""
+"""Store-level checkpoints: objects for each piece and its pages, and last a bundle's index."""
 
 import contextlib
 import re
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 
 import msgspec
 import xxhash
@@ -19,6 +19,7 @@ from tideover.store.digests import (
     get_part,
 )
 from tideover.store.verified_reads import repeat_failed_read
+from tideover.support.libc import PAGE_SIZE
 
 # Other names can appear in a directory store, such as `.nfs0001` for a replaced file that is open.
 _CHECKPOINT_ID = re.compile(r"[0-9]+-[0-9]+-[0-9]+")
@@ -28,16 +29,24 @@ Pace = Callable[[int], None]
 """Called with a byte count before the bytes move. May sleep, or raise to cancel."""
 
 
-class PieceEntry(msgspec.Struct, frozen=True):
-    """The size and the digest of one rank's piece."""
+class PieceEntry(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The size and the digest of one rank's piece, and its pages that are stored beside it."""
 
     byte_count: int
     digest: str
+    page_count: int = 0
+
+    @property
+    def total_bytes(self) -> int:
+        """The size with the pages."""
+        return self.byte_count + self.page_count * PAGE_SIZE
 
 
 def compute_bundle_digest(key: BundleKey, entries: Sequence[PieceEntry]) -> str:
     """Return the digest that a commit record holds for a group's list of pieces."""
     lines = [f"{key[0]} {key[1]}", *(f"{item.byte_count} {item.digest}" for item in entries)]
+    if any(item.page_count for item in entries):
+        lines.append(" ".join(str(item.page_count) for item in entries))
     return xxhash.xxh3_128_hexdigest("\n".join(lines).encode())
 
 
@@ -66,6 +75,52 @@ class CheckpointStore:
         self._store.put_stream(
             self._get_piece_key(key, index), iterate_parts(), byte_count=len(data)
         )
+
+    def upload_pages(
+        self, key: BundleKey, index: int, parts: Iterable[memoryview], page_count: int
+    ) -> None:
+        """Write the pages of a piece that are not zero, in the order of their digests."""
+        self._store.put_stream(
+            self._get_pages_key(key, index), parts, byte_count=page_count * PAGE_SIZE
+        )
+
+    def download_pages(
+        self,
+        key: BundleKey,
+        index: int,
+        page_count: int,
+        buffer: memoryview,
+        accept_pages: Callable[[int, memoryview], bool],
+        handle_error: Callable[[StoreError], None] | None = None,
+    ) -> None:
+        """Invert `upload_pages`, one `buffer` at a time. See `download_piece`.
+
+        `accept_pages` gets the index of a first page and the filled part of `buffer`. It returns
+        whether the pages have their digests, and may get a page again.
+        """
+        pages_key, byte_count = self._get_pages_key(key, index), page_count * PAGE_SIZE
+        message = f"{pages_key} in the store does not match its digests"
+
+        def download_once() -> None:
+            offset = filled_bytes = 0
+            try:
+                for received in self._stream_object(pages_key, handle_error):
+                    data = memoryview(received)
+                    while data:
+                        end = min(len(buffer), byte_count - offset)
+                        if not (size := min(len(data), end - filled_bytes)):
+                            raise CorruptDataError(f"{message}: it exceeds {byte_count} bytes")
+                        buffer[filled_bytes : filled_bytes + size], data = data[:size], data[size:]
+                        if (filled_bytes := filled_bytes + size) == end:
+                            if not accept_pages(offset // PAGE_SIZE, buffer[:end]):
+                                raise CorruptDataError(f"{message} from byte {offset} on")
+                            offset, filled_bytes = offset + end, 0
+            except FileNotFoundError:
+                raise CorruptDataError(f"{pages_key} is missing from the store") from None
+            if offset != byte_count:
+                raise CorruptDataError(f"{message}: it has fewer than {byte_count} bytes")
+
+        repeat_failed_read(download_once)
 
     def write_index(self, key: BundleKey, entries: Sequence[PieceEntry]) -> None:
         """Mark a bundle as complete, after all of its pieces were uploaded."""
@@ -211,6 +266,9 @@ class CheckpointStore:
 
     def _get_piece_key(self, key: BundleKey, index: int) -> str:
         return f"{self._prefix}/{key[0]}/{key[1]}-{index}.piece"
+
+    def _get_pages_key(self, key: BundleKey, index: int) -> str:
+        return f"{self._prefix}/{key[0]}/{key[1]}-{index}.pages"
 
     def _get_probe_key(self, key: BundleKey) -> str:
         return f"{self._prefix}/{key[0]}/{key[1]}.probe"

@@ -64,6 +64,7 @@ class Start(Message, frozen=True):
     """The first message. Descriptors: the shared words, the file server's channel, the pieces.
 
     With a `checkpoint_id` it is answered by `Restored`. `byte_counts` are the ranks' pieces' sizes.
+    The descriptors of a `PageFiles` follow the pieces.
     """
 
     settings: GroupSettings

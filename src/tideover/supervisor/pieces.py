@@ -13,6 +13,7 @@ from tideover.checkpoint.piece import PieceLabel, PieceReader, PieceWriter, comp
 from tideover.errors import CorruptDataError
 from tideover.image.capture import Capture
 from tideover.image.stored_sections import compute_stored_bounds, write_stored_sections
+from tideover.paging.page_files import PageFiles
 from tideover.supervisor.messages import GroupSettings
 from tideover.supervisor.streams import LinePosition
 
@@ -74,6 +75,8 @@ class GroupReader:
         descriptors: Sequence[int],
         byte_counts: Sequence[int],
     ) -> None:
+        self._page_descriptors = descriptors[len(byte_counts) :]
+        descriptors = descriptors[: len(byte_counts)]
         self._pieces = [
             PieceReader(buffer, _create_label(settings, checkpoint_id, index))
             for index, buffer in enumerate(_map_buffers(descriptors, byte_counts))
@@ -86,6 +89,10 @@ class GroupReader:
     def get_section(self, name: str) -> bytes:
         """Return a section that describes the whole group."""
         return bytes(self._pieces[0].sections[name])
+
+    def open_page_files(self) -> PageFiles:
+        """Return the pages that the sections leave out."""
+        return PageFiles(self._page_descriptors)
 
     def list_page_sections(self) -> list[memoryview]:
         """Return the pages of each rank."""

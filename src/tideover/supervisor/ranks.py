@@ -113,7 +113,7 @@ class RankTrees:
             finish_restore()
             return
         image, pages = reader.get_section("image"), reader.list_page_sections()
-        self.root_pids[:] = restore_trees(self._context, image, pages)
+        self.root_pids[:] = restore_trees(self._context, image, pages, reader.open_page_files())
         self._mpi.restore(reader.get_section("mpi"))
         self.is_frozen = True
         self.binding.suspend()

@@ -10,6 +10,7 @@ from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.filesystem.server import run_file_server
 from tideover.image import read_clocks
 from tideover.mpi.settings import MpiSettings
+from tideover.paging.library import load_library
 from tideover.sandbox.sandbox import RetainerAccess, enter_sandbox
 from tideover.sandbox.settings import RUNTIME_DIRECTORY, SandboxSettings, list_read_only_directories
 from tideover.supervisor import messages
@@ -84,6 +85,7 @@ def _run_sandbox(
         else:
             state = replace(state, first_runtime_descriptor=get_first_runtime_descriptor())
         del reader  # The keeper and the file server must not keep the agent's buffers mapped.
+    load_library()
     sandbox = enter_sandbox(
         sandbox_settings,
         lambda fuse_descriptors: run_file_server(files, fuse_descriptors, server_descriptor),

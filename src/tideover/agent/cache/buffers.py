@@ -9,7 +9,7 @@ import os
 import tempfile
 import threading
 import time
-from collections.abc import Callable, Hashable, Iterable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 
 from tideover.agent.cache.mappings import allocate_huge_pages, map_file
 from tideover.errors import ConfigurationError
@@ -24,6 +24,8 @@ SLACK_BYTES = 64 << 10
 SLACK_SHARE = 128
 # An allocation measures the budget again if it is older than this.
 MAX_BUDGET_AGE_SECONDS = 0.2
+# The page store leaves at least this share of the memory budget to buffers.
+MIN_BUFFER_SHARE = 0.04
 
 _buffer_ids = itertools.count()
 
@@ -57,7 +59,7 @@ class Buffer:
 
     def write_to_disk(self, offset: int, source: memoryview) -> None:
         """Write past the page cache. `offset` and the address and size of `source` are aligned."""
-        with _convert_write_errors():
+        with convert_write_errors():
             try:
                 _write_all(self.descriptor, offset, source, os.O_DIRECT)
             except OSError as error:
@@ -67,7 +69,7 @@ class Buffer:
 
     def sync_to_disk(self) -> None:
         """Raise the error of any write that the kernel has deferred."""
-        with _convert_write_errors():
+        with convert_write_errors():
             os.fdatasync(self.descriptor)
 
     def check_size(self) -> None:
@@ -86,13 +88,16 @@ class BufferPool:
         measure_budget: Returns the current `memory_budget_bytes`. It may block.
         disk_budget_bytes: The last measured room for buffers on disk, with those that exist.
         own_bundle_bytes: The capacity that one capture of this node's ranks takes; 0 if unknown.
+        page_memory_bytes, page_disk_bytes: The page store's files, which share the budgets.
         has_disk: False if files in `spill_directory` would take the memory that the ranks need.
     """
 
     def __init__(self, memory_budget_bytes: int, spill_directory: str) -> None:
         self.memory_budget_bytes = memory_budget_bytes
         self.spill_directory = spill_directory
-        self.memory_bytes = self.own_bundle_bytes = 0
+        self.buffer_memory_bytes = self.own_bundle_bytes = 0
+        self.page_memory_bytes = self.page_disk_bytes = 0
+        self._refused_bytes = 0  # The largest buffer that found no room since the last capture.
         self.measure_budget: Callable[[], int] = lambda: self.memory_budget_bytes
         self.disk_budget_bytes = math.inf
         self.has_disk = True
@@ -104,10 +109,44 @@ class BufferPool:
         self._lock = threading.Lock()
 
     @property
+    def memory_bytes(self) -> int:
+        """The memory of the buffers and the page store."""
+        return self.buffer_memory_bytes + self.page_memory_bytes
+
+    @property
     def disk_bytes(self) -> int:
-        """The size of the buffers that this pool has allocated on disk."""
+        """The disk space of the buffers and the page store."""
         with self._lock:
-            return sum(self._disk_capacities.values())
+            return sum(self._disk_capacities.values()) + self.page_disk_bytes
+
+    @property
+    def page_budget_bytes(self) -> int:
+        """The part of the memory budget that the buffers leave to the page store."""
+        min_bytes = int(MIN_BUFFER_SHARE * self.memory_budget_bytes)
+        buffer_bytes = max(min_bytes, self.buffer_memory_bytes + self._refused_bytes)
+        return max(0, self.memory_budget_bytes - buffer_bytes)
+
+    @property
+    def has_refused(self) -> bool:
+        """Whether a buffer has found no room since the last capture."""
+        return bool(self._refused_bytes)
+
+    def set_own_bundle_bytes(self, byte_count: int) -> None:
+        """Make the next allocation measure the budget, if the ranks have grown by a tenth."""
+        if byte_count > 1.1 * self.own_bundle_bytes:
+            self._budget_time = -math.inf
+        self.own_bundle_bytes = byte_count
+
+    @contextlib.contextmanager
+    def count_allocation(self) -> Iterator[None]:
+        """Suspend the measurement of the budget."""
+        with self._budget_lock:
+            self._allocation_count += 1
+        try:
+            yield
+        finally:
+            with self._budget_lock:
+                self._allocation_count -= 1
 
     def update_budget(self, max_age_seconds: float = 0.0) -> None:
         """Measure the budget, unless an allocation under way would falsify the result. Blocks."""
@@ -173,27 +212,9 @@ class BufferPool:
         with self._lock:
             self._free.append(buffer)
 
-    def list_missing(self, byte_counts: Iterable[int]) -> list[int]:
-        """Return the sizes for which no free buffer is left if each size takes one."""
-        missing = []
-        with self._lock:
-            unclaimed = sorted(self._free, key=lambda buffer: buffer.capacity)
-        for byte_count in sorted(byte_counts):
-            match = next((item for item in unclaimed if _is_suitable(item, byte_count)), None)
-            if match is None:
-                missing.append(byte_count)
-            else:
-                unclaimed.remove(match)
-        return missing
-
-    def add_free(self, byte_counts: Iterable[int]) -> None:
-        """Allocate a free buffer for each size, as far as there is room. Blocks."""
-        with contextlib.suppress(CacheError):
-            for byte_count in byte_counts:
-                self.release(self._allocate(byte_count))
-
     def free_idle_buffers(self) -> None:
         """Count one capture, and free the buffers that have been idle for too many. Blocks."""
+        self._refused_bytes = 0
         with self._lock:
             for buffer in self._free:
                 buffer.idle_count += 1
@@ -218,7 +239,7 @@ class BufferPool:
         os.ftruncate(buffer.descriptor, 0)
         os.close(buffer.descriptor)
         with self._lock:
-            self.memory_bytes -= buffer.capacity * buffer.is_in_memory
+            self.buffer_memory_bytes -= buffer.capacity * buffer.is_in_memory
             self._disk_capacities.pop(buffer.buffer_id, None)
 
     def create_file(self) -> int:
@@ -242,13 +263,13 @@ class BufferPool:
 
     def _allocate(self, byte_count: int, *, may_use_memory: bool = True) -> Buffer:
         self.update_budget(MAX_BUDGET_AGE_SECONDS)
-        with self._budget_lock:
-            self._allocation_count += 1
         try:
-            return self._create_buffer(byte_count, may_use_memory)
-        finally:
-            with self._budget_lock:
-                self._allocation_count -= 1
+            with self.count_allocation():
+                return self._create_buffer(byte_count, may_use_memory)
+        except CacheError:
+            if may_use_memory:
+                self._refused_bytes = max(self._refused_bytes, get_capacity(byte_count))
+            raise
 
     def _create_buffer(self, byte_count: int, may_use_memory: bool) -> Buffer:
         capacity = get_capacity(byte_count)
@@ -260,10 +281,10 @@ class BufferPool:
                     f"memory, too little for another {format_size(capacity)}, and "
                     f"{self.spill_directory} is in memory too; see --cache-directory"
                 )
-            self.memory_bytes += capacity * is_in_memory
+            self.buffer_memory_bytes += capacity * is_in_memory
             if smaller := self._find_smaller(byte_count, is_in_memory=is_in_memory):
                 self._free.remove(smaller)
-                self.memory_bytes -= smaller.capacity * is_in_memory
+                self.buffer_memory_bytes -= smaller.capacity * is_in_memory
                 self._disk_capacities.pop(smaller.buffer_id, None)
         descriptor = None
         try:
@@ -274,7 +295,9 @@ class BufferPool:
                 descriptor = create_memory_file("tideover-piece")
             else:
                 descriptor = self.create_file()
-            has_huge_pages = is_in_memory and allocate_huge_pages(descriptor, capacity)
+            if is_in_memory:
+                os.ftruncate(descriptor, capacity)
+            has_huge_pages = is_in_memory and allocate_huge_pages(descriptor, 0, capacity)
             # Allocating now turns a full disk into an error here instead of a SIGBUS in a rank.
             os.posix_fallocate(descriptor, 0, capacity)
             buffer = Buffer(
@@ -284,7 +307,7 @@ class BufferPool:
             if descriptor is not None:
                 os.close(descriptor)
             with self._lock:
-                self.memory_bytes -= capacity * is_in_memory
+                self.buffer_memory_bytes -= capacity * is_in_memory
             location = "memory" if is_in_memory else self.spill_directory
             raise CacheError(
                 f"the piece cache could not allocate {format_size(capacity)} in {location}: "
@@ -303,7 +326,8 @@ def get_capacity(byte_count: int) -> int:
 
 
 @contextlib.contextmanager
-def _convert_write_errors() -> Iterator[None]:
+def convert_write_errors() -> Iterator[None]:
+    """Raise a `CacheError` for an `OSError`."""
     try:
         yield
     except OSError as error:

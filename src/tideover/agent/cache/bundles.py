@@ -3,18 +3,37 @@
 import asyncio
 import contextlib
 import itertools
-from collections.abc import Callable, Iterator, Sequence
+import time
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
+from typing import TypeVar
 
-from tideover.agent.cache.buffers import Buffer, BufferPool
+import numpy as np
+
+from tideover.agent.cache.buffers import Buffer, BufferPool, CacheError
+from tideover.agent.cache.bundle_pages import (
+    Batch,
+    BundlePages,
+    get_page_digests,
+    open_page_section,
+    split_batches,
+)
 from tideover.agent.cache.cores import RankCores
+from tideover.agent.cache.page_store import PageStore
+from tideover.agent.cache.staging import Staging
+from tideover.checkpoint.pages import ZERO_PAGE
+from tideover.paging.slots import PAGE_BYTES
 from tideover.protocol import events
 from tideover.protocol.identifiers import BundleKey
 from tideover.store.checkpoints import PieceEntry, compute_bundle_digest
 from tideover.store.digests import combine_part_digests, compute_part_digest, count_parts, get_part
-from tideover.support.tasks import gather_all
+from tideover.support.libc import create_memory_file
+from tideover.support.tasks import gather_all, run_in_thread
 
 MIN_SHARE_BYTES = 4 << 20
+# The memory file grows by this much in one call, so that other allocations need not wait long.
+GROWTH_PAGES = 4096
 
+Item = TypeVar("Item")
 Part = tuple[int, int]
 """The index of a piece, and that of a part in it."""
 
@@ -23,55 +42,55 @@ class Bundle:
     """The immutable pieces of one group for one checkpoint, indexed by rank within the group.
 
     Attributes:
-        entries: Resolves to the sizes and digests. Peers may copy the bytes before it does.
-        part_digests: Those that are known so far.
-        share_count: The streams of each transfer, which must all agree on it; 0 before the first.
+        staging: Has the new pages of a capture, until the bundle is hashed.
+        entries: Resolves to the sizes and digests.
+        pages: Set once `entries` has resolved.
+        is_flushing: It only waits for its flush.
     """
+
+    pages: BundlePages
 
     def __init__(
         self,
         key: BundleKey,
         buffers: list[Buffer],
         byte_counts: list[int],
+        staging: Staging | None = None,
     ) -> None:
         self.key = key
-        self.share_count = 0
         self.buffers = buffers
         self.byte_counts = byte_counts
+        self.staging = staging
         self.entries: asyncio.Future[list[PieceEntry]] = asyncio.get_running_loop().create_future()
-        self.part_digests: dict[Part, bytes] = {}
         self.reference_count = 1
+        self.is_corrupt = self.is_flushing = False
 
     def get_view(self, index: int) -> memoryview:
         """Return the bytes of one piece."""
         return self.buffers[index].view[: self.byte_counts[index]]
 
-    def get_part(self, part: Part) -> memoryview:
-        """Return the bytes of one part."""
-        return get_part(self.get_view(part[0]), part[1])
+    def list_views(self) -> list[memoryview]:
+        """Return the bytes of each piece."""
+        return list(map(self.get_view, range(len(self.buffers))))
 
-    def hash_part(self, part: Part, known: dict[Part, bytes]) -> bytes:
-        """Return a part's digest from `known`, after adding it if needed. Thread-safe."""
-        return known.get(part) or known.setdefault(part, compute_part_digest(self.get_part(part)))
-
-    async def compute_entries(self, known: dict[Part, bytes], cores: RankCores) -> list[PieceEntry]:
-        """Hash the parts that are not in `known`, in threads."""
-
-        def hash_parts(parts: list[Part]) -> None:
-            for part in parts:
-                self.hash_part(part, known)
-
-        shares = enumerate(split_parts(self.byte_counts, cores.choose_share_count()))
-        await gather_all(cores.run_share(index, hash_parts, parts) for index, parts in shares)
-        return create_entries(self.byte_counts, known)
+    def count_bytes(self) -> int:
+        """Return the size of the pieces and of their pages, as if the node shared none."""
+        if self.entries.done():
+            return sum(entry.total_bytes for entry in self.entries.result())
+        readers = filter(None, map(open_page_section, self.list_views()))
+        sequences = (np.frombuffer(reader.sequence, np.uint32) for reader in readers)
+        page_count = sum(int(np.count_nonzero(item != ZERO_PAGE)) for item in sequences)
+        return sum(self.byte_counts) + page_count * PAGE_BYTES
 
 
 class BundleCache:
-    """Holds bundles. A released bundle's buffers are reused once nothing reads them any more.
+    """Holds bundles. A released bundle's room is reused once nothing reads it any more.
 
     Attributes:
         local_groups: The groups that have an instance on this node.
-        incoming_bytes: The capacity that each running fetch of another node's bundle takes.
+        incoming_bytes: The room that each running fetch of another node's bundle still needs.
+        leftovers: By group, the pages of a fetch that has ended early, and the time of that.
+        active_at: When the last capture or transfer between nodes ended.
     """
 
     def __init__(
@@ -81,24 +100,93 @@ class BundleCache:
         cores: RankCores | None = None,
     ) -> None:
         self.pool = pool
+        self.page_store = PageStore(pool)
         self.cores = cores or RankCores()
         self.bundles: dict[BundleKey, Bundle] = {}
         self.local_groups: set[int] = set()
         self.incoming_bytes: dict[object, int] = {}
+        self.leftovers: dict[int, tuple[BundlePages, float]] = {}
+        self.stagings: dict[Staging, asyncio.Event] = {}
+        self.transfer_count = 0
+        self.active_at = 0.0
+        self.balance_lock = asyncio.Lock()
         self._submit = submit
 
-    async def reserve_buffers(self, byte_counts: Sequence[int]) -> None:
-        """Allocate on all cores, so that there is a free buffer for each size."""
-        missing, share_count = self.pool.list_missing(byte_counts), self.cores.share_count
-        await gather_all(
-            self.cores.run_share(index, self.pool.add_free, missing[index::share_count])
-            for index in range(min(share_count, len(missing)))
+    @contextlib.contextmanager
+    def count_transfer(self) -> Iterator[None]:
+        """Mark work that a commit may wait for, and that a spill should not delay."""
+        self.transfer_count += 1
+        try:
+            yield
+        finally:
+            self.transfer_count -= 1
+            self.active_at = time.monotonic()
+
+    def note_fetch(self, group: int, bundle_bytes: int) -> None:
+        """Leave the memory to the ranks that a load of the bundle would create."""
+        if group in self.local_groups or not self.local_groups:
+            self.pool.set_own_bundle_bytes(max(self.pool.own_bundle_bytes, bundle_bytes))
+
+    async def reserve_slots(self, page_count: int) -> None:
+        """Grow the memory file on all cores, until it has `page_count` free slots."""
+        store = self.page_store
+        missing_count = min(page_count, store.memory_room_slots) - store.index.memory.free_count
+        starts = range(0, missing_count, GROWTH_PAGES)
+        await self.run_evenly(
+            store.grow_memory, [min(GROWTH_PAGES, missing_count - start) for start in starts]
         )
 
-    def add_verified(self, bundle: Bundle, entries: list[PieceEntry]) -> None:
+    async def open_staging(self, group: int, page_bound: int) -> Staging:
+        """Return room for a capture of at most `page_bound` pages. Acquire its buffers first."""
+        store = self.page_store
+        store.check_size()
+        if store.index.has_garbage:
+            await run_in_thread(store.index.collect_garbage)
+        await self.reserve_slots(page_bound)
+        extents = await run_in_thread(store.take_slots, page_bound)
+        base = self.find_newest(group)
+        base = self.pin(base.key) if base and any(map(len, base.pages.ids)) else None
+        staging = Staging(store, extents, base, self._end_staging)
+        self.stagings[staging] = asyncio.Event()
+        return staging
+
+    async def wait_for_captures(self, timeout_seconds: float) -> None:
+        """Wait until the running captures have returned their unused slots."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                for event in list(self.stagings.values()):
+                    await event.wait()
+
+    @contextlib.asynccontextmanager
+    async def open_pages(self, bundle: Bundle) -> AsyncIterator[list[int]]:
+        """Yield the descriptors of a `PageFiles` for the pinned `bundle`."""
+        index = self.page_store.index
+
+        def write_table() -> None:
+            ids = bundle.pages.ids
+            table.write(np.array([len(ids), *map(len, ids)], np.int64).data)
+            table.writelines(index.get_locations(item).data for item in ids)
+            table.flush()
+
+        with index.hold_locations(), open(create_memory_file("tideover-locations"), "wb") as table:
+            await run_in_thread(write_table)
+            yield [table.fileno(), *self.page_store.descriptors]
+
+    async def has_all_pages(self, pages: BundlePages) -> bool:
+        """Return whether the node has every page now. A later loss is reported for held bundles."""
+        index, loss_count = self.page_store.index, None
+        while loss_count != index.loss_count:
+            loss_count = index.loss_count
+            if not await run_in_thread(pages.is_complete):
+                return False
+        return True
+
+    def add_verified(self, bundle: Bundle, entries: list[PieceEntry], pages: BundlePages) -> None:
         """Hold a bundle that was fetched."""
         self.release(bundle.key)
+        self.release_leftover(bundle.key[1])
         self.bundles[bundle.key] = bundle
+        bundle.pages = pages
         bundle.entries.set_result(entries)
         self._submit(events.BundleReady(bundle.key, compute_bundle_digest(bundle.key, entries)))
 
@@ -109,22 +197,70 @@ class BundleCache:
         bundle.reference_count += 1
 
     async def compute_digests(self, bundle: Bundle) -> None:
-        """Hash a bundle that `add_unhashed` added, and announce it."""
-        entries = await bundle.compute_entries(bundle.part_digests, self.cores)
+        """Index and hash a bundle that `add_unhashed` added, and announce it."""
+        bundle.pages = pages = BundlePages(self.page_store.index)
+
+        def index_pages() -> list[int]:
+            pages.add_pieces(views := bundle.list_views())
+            if bundle.staging:
+                with contextlib.suppress(CacheError):  # Then its pages are missing.
+                    bundle.staging.adopt_pages(views, pages)
+            return list(map(pages.count_pages, range(len(views))))
+
+        with self.count_transfer():
+            page_counts = await run_in_thread(index_pages)
+            if bundle.staging:
+                bundle.staging.close()
+                bundle.staging = None
+            entries = create_entries(bundle.byte_counts, page_counts, await self._hash(bundle))
+            is_complete = await self.has_all_pages(pages)
         bundle.entries.set_result(entries)
-        if self.bundles.get(bundle.key) is bundle:
+        if not is_complete:
+            self.report_corruption(bundle)
+        elif self.bundles.get(bundle.key) is bundle:
             self._submit(events.BundleReady(bundle.key, compute_bundle_digest(bundle.key, entries)))
         self.unpin(bundle)
 
-    async def verify(self, bundle: Bundle) -> bool:
-        """Hash a pinned bundle again, and report it if it has changed."""
-        is_valid = await bundle.compute_entries({}, self.cores) == await bundle.entries
-        if not is_valid:
+    async def verify(self, bundle: Bundle, *, includes_pages: bool = True) -> bool:
+        """Hash a pinned bundle again. If it has changed, report all that share the damage."""
+        entries = await bundle.entries
+        page_counts = [entry.page_count for entry in entries]
+        if create_entries(bundle.byte_counts, page_counts, await self._hash(bundle)) != entries:
             self.report_corruption(bundle)
-        return is_valid
+            return False
+        if not includes_pages:
+            return True
+        selections = await run_in_thread(bundle.pages.select_distinct)
+        if await self.verify_pages(bundle, split_batches(selections, self.cores.share_count)):
+            return True
+        if not bundle.is_corrupt:
+            self.report_corruption(bundle)
+        return False
+
+    async def verify_pages(self, bundle: Bundle, batches: list[Batch]) -> bool:
+        """Hash some pages of a pinned bundle. Report every held bundle that loses a page."""
+        digests = list(map(get_page_digests, bundle.list_views()))
+
+        def verify_batch(batch: Batch) -> bool:
+            piece_index, indices = batch
+            ids = bundle.pages.ids[piece_index][indices]
+            return self.page_store.verify_pages(ids, digests[piece_index].take(indices, axis=0))
+
+        if all(await self.run_evenly(verify_batch, batches)):
+            return True
+        for key in list(self.bundles):
+            if (other := self.bundles.get(key)) and other.entries.done() and not other.is_corrupt:
+                with self.unpinning(self.pin(key)):
+                    is_complete = await run_in_thread(other.pages.is_complete)
+                # A spill may have replaced its pieces meanwhile.
+                held = self.bundles.get(key)
+                if not is_complete and held and held.entries.done() and held.pages is other.pages:
+                    self.report_corruption(held)
+        return False
 
     def report_corruption(self, bundle: Bundle) -> None:
         """Tell the protocol, which releases the bundle unless another copy has replaced it."""
+        bundle.is_corrupt = True
         is_released = self.bundles.get(bundle.key) is not bundle
         self._submit(events.BundleCorrupt(bundle.key, is_released))
 
@@ -133,25 +269,43 @@ class BundleCache:
         if bundle := self.bundles.pop(key, None):
             self.unpin(bundle)
 
+    def keep_leftover(self, group: int, pages: BundlePages) -> None:
+        """Keep what an unfinished fetch has brought, for the group's next fetch."""
+        if pages.ids:
+            self.release_leftover(group)
+            self.leftovers[group] = pages, time.monotonic()
+
+    def release_leftover(self, group: int) -> None:
+        """Invert `keep_leftover`."""
+        if leftover := self.leftovers.pop(group, None):
+            leftover[0].release()
+
     def pin(self, key: BundleKey) -> Bundle:
         """Return a held bundle, which stays readable until `unpin`."""
         bundle = self.bundles[key]
+        self.page_store.check_size()
         for buffer in bundle.buffers:
             buffer.check_size()
         bundle.reference_count += 1
         return bundle
 
-    def pin_newest(self, group: int) -> Bundle | None:
-        """Pin the group's newest hashed bundle, if there is one."""
-        for key, bundle in reversed(self.bundles.items()):
-            if key[1] == group and bundle.entries.done():
-                return self.pin(key)
-        return None
+    def list_complete(self, group: int | None = None) -> list[Bundle]:
+        """Return the hashed bundles of `group`, or of all groups, oldest first."""
+        return [
+            bundle
+            for key, bundle in self.bundles.items()
+            if group in (None, key[1]) and bundle.entries.done() and not bundle.is_corrupt
+        ]
+
+    def find_newest(self, group: int) -> Bundle | None:
+        """Return the last of `list_complete`."""
+        return next(reversed(self.list_complete(group)), None)
 
     def unpin(self, bundle: Bundle) -> None:
         """Undo one `pin`."""
         bundle.reference_count -= 1
         if not bundle.reference_count:
+            bundle.pages.release()
             for buffer in bundle.buffers:
                 self.pool.release(buffer)
 
@@ -163,26 +317,53 @@ class BundleCache:
         finally:
             self.unpin(bundle)
 
+    async def run_evenly(self, function: Callable[[Item], bool], items: list[Item]) -> list[bool]:
+        """Call a blocking function for each of `items`, on all cores."""
+        share_count = min(self.cores.choose_share_count(), len(items))
+        results = await gather_all(
+            self.cores.run_share(index, list, map(function, items[index::share_count]))
+            for index in range(share_count)
+        )
+        return list(itertools.chain(*results))
 
-def create_entries(byte_counts: Sequence[int], part_digests: dict[Part, bytes]) -> list[PieceEntry]:
+    def _end_staging(self, staging: Staging) -> None:
+        self.stagings.pop(staging).set()
+        if staging.base:
+            self.unpin(staging.base)
+
+    async def _hash(self, bundle: Bundle) -> dict[Part, bytes]:
+        part_digests, parts = {}, list_parts(bundle.byte_counts)
+
+        def hash_parts(share: list[Part]) -> bool:
+            for part in share:
+                part_digests[part] = compute_part_digest(
+                    get_part(bundle.get_view(part[0]), part[1])
+                )
+            return True
+
+        share_count = min(1 + sum(bundle.byte_counts) // MIN_SHARE_BYTES, len(parts))
+        await self.run_evenly(hash_parts, [parts[item::share_count] for item in range(share_count)])
+        return part_digests
+
+
+def create_entries(
+    byte_counts: Sequence[int], page_counts: Iterable[int], part_digests: dict[Part, bytes]
+) -> list[PieceEntry]:
     """Return the entries of pieces whose parts have these digests."""
     entries = []
-    for index, byte_count in enumerate(byte_counts):
+    for index, (byte_count, page_count) in enumerate(zip(byte_counts, page_counts, strict=True)):
         digests = (part_digests[index, part_index] for part_index in range(count_parts(byte_count)))
-        entries.append(PieceEntry(byte_count, combine_part_digests(digests)))
+        entries.append(PieceEntry(byte_count, combine_part_digests(digests), page_count))
     return entries
 
 
-def split_parts(byte_counts: Sequence[int], share_count: int) -> list[list[Part]]:
-    """Divide the parts into at most `share_count` equal runs, or fewer if they are small."""
-    share_count = max(1, min(share_count, sum(byte_counts) // MIN_SHARE_BYTES))
-    parts = [
+def list_parts(byte_counts: Sequence[int]) -> list[Part]:
+    """Return the parts of all pieces."""
+    return [
         (index, part_index)
         for index, byte_count in enumerate(byte_counts)
         for part_index in range(count_parts(byte_count))
     ]
-    bounds = [len(parts) * share // share_count for share in range(share_count + 1)]
-    return [parts[start:end] for start, end in itertools.pairwise(bounds)]
 
 
 def split_indices(byte_counts: Sequence[int], share_count: int) -> list[list[int]]:

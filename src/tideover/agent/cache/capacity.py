@@ -4,10 +4,12 @@ import shutil
 from collections.abc import Sequence
 
 from tideover.agent.cache.buffers import CacheError, get_capacity
+from tideover.agent.cache.bundles import BundleCache
 from tideover.agent.context import NodeContext
 from tideover.agent.memory import read_memory
 from tideover.agent.settings import NodeSettings
 from tideover.agent.startup.file_systems import is_in_memory
+from tideover.paging.slots import PAGE_BYTES
 from tideover.support.units import format_size
 
 # Left to the operating system and to the growth of the ranks.
@@ -15,6 +17,8 @@ MEMORY_RESERVE_SHARE = 0.15
 # The reserve shrinks to this if that keeps a capture off the disk, or if the disk is too small.
 MIN_MEMORY_RESERVE_SHARE = 0.05
 OWN_BUNDLE_COUNT = 2
+# A capture is expected to copy this many times the pages of the previous one.
+CHANGE_MARGIN = 1.05
 
 
 def count_cached_copies(replica_count: int) -> int:
@@ -40,7 +44,7 @@ def get_initial_budget(settings: NodeSettings) -> int:
 
 
 def belongs_on_disk(context: NodeContext, group: int, byte_counts: Sequence[int]) -> bool:
-    """Return whether a fetched bundle must leave the memory to this node's own captures."""
+    """Return whether fetched pieces must leave the memory to this node's own captures."""
     cache = context.cache
     if not cache.local_groups or group in cache.local_groups:
         return False
@@ -48,22 +52,46 @@ def belongs_on_disk(context: NodeContext, group: int, byte_counts: Sequence[int]
     return copy_count * sum(map(get_capacity, byte_counts)) > cache.pool.memory_budget_bytes
 
 
-def check_replica_room(context: NodeContext, bundle_bytes: int) -> None:
-    """Raise `CacheError` if another node's bundle would take the room of this node's captures."""
+def estimate_capture_pages(cache: BundleCache) -> int:
+    """Return how many pages the next captures of this node's ranks will probably copy."""
+    page_count = 0
+    for bundle in filter(None, map(cache.find_newest, cache.local_groups)):
+        total_count = sum(entry.page_count for entry in bundle.entries.result())
+        if (changed_count := bundle.pages.changed_count) is not None:
+            total_count = min(total_count, int(CHANGE_MARGIN * changed_count))
+        page_count += total_count
+    return page_count
+
+
+def check_replica_room(context: NodeContext, fetch: object, group: int, byte_count: int) -> None:
+    """Note that `fetch` needs `byte_count` more bytes, if `group` is another node's.
+
+    Raises:
+        CacheError: They would take the room of this node's captures.
+    """
     cache = context.cache
-    required_bytes = bundle_bytes + sum(cache.incoming_bytes.values())
+    if group in cache.local_groups:
+        return
+    cache.incoming_bytes[fetch] = byte_count
+    slot_count = cache.page_store.used_slots - sum(item.slot_count for item in cache.stagings)
+    required_bytes = sum(cache.incoming_bytes.values()) + slot_count * PAGE_BYTES
     own_bytes = dict.fromkeys(cache.local_groups, 0)
-    for (_, group), bundle in cache.bundles.items():
+    for (_, held_group), bundle in cache.bundles.items():
         capacity = sum(map(get_capacity, bundle.byte_counts))
-        if group in own_bytes:
-            own_bytes[group] = max(own_bytes[group], capacity)
+        if held_group in own_bytes:
+            own_bytes[held_group] = max(own_bytes[held_group], capacity)
         else:
             required_bytes += capacity
-    required_bytes += OWN_BUNDLE_COUNT * (sum(own_bytes.values()) if own_bytes else bundle_bytes)
+    required_bytes += OWN_BUNDLE_COUNT * sum(own_bytes.values())
+    own_counts = [len(cache.list_complete(item)) for item in cache.local_groups]
+    if min(own_counts, default=0) == 0:
+        required_bytes += cache.pool.own_bundle_bytes
+    elif min(own_counts) < OWN_BUNDLE_COUNT:  # Otherwise the release of one frees that room.
+        required_bytes += estimate_capture_pages(cache) * PAGE_BYTES
     excess_bytes = required_bytes - cache.pool.memory_budget_bytes
     if excess_bytes > 0 and excess_bytes > cache.pool.disk_budget_bytes:
         raise CacheError(
-            f"a copy of {format_size(bundle_bytes)} would leave the piece cache no room for this "
+            f"a copy of {format_size(byte_count)} would leave the piece cache no room for this "
             "node's own checkpoints; see --cache-memory and --cache-directory"
         )
 

@@ -8,7 +8,7 @@ from tideover.support.libc import Call, call_kernel, get_address
 
 HUGE_PAGE_BYTES = 2 << 20
 
-_MAP_FIXED = 0x10
+_MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000
 _MADV_COLLAPSE = 25
 
 
@@ -26,7 +26,8 @@ class AlignedMemory(mmap.mmap):
     address: int
 
     def __new__(cls, byte_count: int) -> "AlignedMemory":
-        memory = super().__new__(cls, -1, byte_count + HUGE_PAGE_BYTES, flags=mmap.MAP_PRIVATE)
+        flags = mmap.MAP_PRIVATE | _MAP_NORESERVE
+        memory = super().__new__(cls, -1, byte_count + HUGE_PAGE_BYTES, flags=flags)
         address = get_address(memory)
         memory.address = round_up(address, HUGE_PAGE_BYTES)
         memory.start = memory.address - address
@@ -47,19 +48,18 @@ def map_file(descriptor: int, byte_count: int, *, is_populated: bool) -> memoryv
     return memoryview(memory)[memory.start : memory.start + byte_count]
 
 
-def allocate_huge_pages(descriptor: int, byte_count: int) -> bool:
-    """Back the whole huge pages of a memory file that has no data. Return whether the kernel could.
+def allocate_huge_pages(descriptor: int, start: int, end: int) -> bool:
+    """Back the whole huge pages of a memory file's unused range. Return whether the kernel could.
 
     Unlike MADV_HUGEPAGE, MADV_COLLAPSE (Linux 6.1) works with the default `shmem_enabled`.
     """
-    byte_count -= byte_count % HUGE_PAGE_BYTES
-    if not byte_count:
+    start, end = round_up(start, HUGE_PAGE_BYTES), end - end % HUGE_PAGE_BYTES
+    if (byte_count := end - start) <= 0:
         return False
-    os.ftruncate(descriptor, byte_count)
-    for offset in range(0, byte_count, HUGE_PAGE_BYTES):
+    for offset in range(start, end, HUGE_PAGE_BYTES):
         os.pwrite(descriptor, b"\0", offset)  # The kernel does not collapse an empty range.
     with AlignedMemory(byte_count) as memory:
-        map_file_at(memory.address, byte_count, mmap.MAP_SHARED, descriptor, 0)
+        map_file_at(memory.address, byte_count, mmap.MAP_SHARED, descriptor, start)
         try:  # mmap.madvise would hold the interpreter's lock.
             call_kernel(Call.MADVISE, memory.address, byte_count, _MADV_COLLAPSE)
         except OSError:

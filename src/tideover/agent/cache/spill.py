@@ -1,14 +1,29 @@
-"""Moves bundles to disk, so that captures stay in memory and the ranks have what they need."""
+"""Moves pages and pieces to disk, so that captures stay in memory and the ranks have their own."""
 
+import contextlib
+import functools
 import mmap
+import time
+from collections.abc import Callable
 
-from tideover.agent.cache.buffers import Buffer, get_capacity
-from tideover.agent.cache.bundles import Bundle
-from tideover.agent.cache.capacity import count_cached_copies, count_pinned_copies
+from tideover.agent.cache.buffers import Buffer, CacheError, get_capacity
+from tideover.agent.cache.bundles import Bundle, BundleCache
+from tideover.agent.cache.capacity import (
+    count_cached_copies,
+    count_pinned_copies,
+    estimate_capture_pages,
+)
+from tideover.agent.cache.page_index import PageIds
+from tideover.agent.cache.page_store import PageStore
 from tideover.agent.context import NodeContext
 from tideover.errors import ConfigurationError
+from tideover.paging.slots import PAGE_BYTES
+from tideover.protocol.identifiers import BundleKey
 from tideover.support.alignment import round_up
 from tideover.support.tasks import run_in_thread
+
+LEFTOVER_SECONDS = 30.0
+MOVED_BATCH_PAGES = 16384
 
 
 async def spill_bundle(context: NodeContext, bundle: Bundle) -> None:
@@ -16,29 +31,106 @@ async def spill_bundle(context: NodeContext, bundle: Bundle) -> None:
     pool, replica_count = context.cache.pool, context.settings.parameters.replica_count
     copy_count = count_cached_copies(replica_count) + count_pinned_copies(replica_count)
     capacity = sum(map(get_capacity, bundle.byte_counts))
+    bundle.is_flushing = True
     with context.cache.unpinning(bundle):
         has_room = pool.disk_budget_bytes - pool.disk_bytes >= replica_count * capacity
         if copy_count * capacity > pool.memory_budget_bytes and has_room:
-            await _move_to_disk(context, bundle)
+            await _move_pieces(context.cache, bundle)
+    await prepare_capture(context.cache)
 
 
-async def shrink_cache(context: NodeContext) -> None:
-    """Return to the memory budget: free unused buffers, then move replicas, then own bundles."""
-    cache, pool = context.cache, context.cache.pool
-    await run_in_thread(pool.free_excess_buffers)
-    for key in sorted(cache.bundles, key=lambda key: key[1] in cache.local_groups):
-        bundle = cache.bundles.get(key)
-        if pool.memory_bytes <= pool.memory_budget_bytes or not pool.has_disk:
+async def prepare_capture(cache: BundleCache) -> None:
+    """Free the memory for the pages that the next capture is expected to copy."""
+    store = cache.page_store
+    async with cache.balance_lock:
+        for group, (_, kept_at) in list(cache.leftovers.items()):
+            if time.monotonic() - kept_at > LEFTOVER_SECONDS:
+                cache.release_leftover(group)
+        if store.index.has_garbage:
+            await run_in_thread(store.index.collect_garbage)
+        if cache.stagings or cache.transfer_count:
             return
-        if bundle is not None and bundle.entries.done():
-            with cache.unpinning(cache.pin(key)):
-                await _move_to_disk(context, bundle)
-            await run_in_thread(pool.free_excess_buffers)
+        page_count = estimate_capture_pages(cache)
+        if page_count > store.memory_room_slots:
+            await _spill_pages(cache, page_count)
+        elif store.index.disk.free_count > 2 * store.index.disk.state.used_count:
+            await run_in_thread(store.trim_disk, cache.pool.own_bundle_bytes // PAGE_BYTES)
+        if not cache.stagings:
+            newest = filter(None, map(cache.find_newest, cache.local_groups))
+            await cache.reserve_slots(sum(len(ids) for item in newest for ids in item.pages.ids))
 
 
-async def _move_to_disk(context: NodeContext, bundle: Bundle) -> None:
+async def shrink_cache(cache: BundleCache) -> None:
+    """Return to the memory budget: free unused room, then move replicas, then own bundles."""
+    pool, store = cache.pool, cache.page_store
+    async with cache.balance_lock:
+        await run_in_thread(pool.free_excess_buffers)
+        if store.index.memory.slot_count > (slot_count := store.max_memory_slots):
+            await _spill_pages(cache, 0)
+            await run_in_thread(store.index.limit_slots, store.index.memory, slot_count)
+            for key in list(cache.bundles):
+                await _move_pages(cache, key, lambda ids: _vacate_slots(store, ids, slot_count))
+            await run_in_thread(store.index.collect_garbage)
+            await run_in_thread(store.trim_memory, slot_count)
+        for key in sorted(cache.bundles, key=lambda key: key[1] in cache.local_groups):
+            bundle = cache.bundles.get(key)
+            if pool.buffer_memory_bytes <= pool.memory_budget_bytes or not pool.has_disk:
+                return
+            if bundle is not None and bundle.entries.done():
+                with cache.unpinning(cache.pin(key)):
+                    await _move_pieces(cache, bundle)
+                await run_in_thread(pool.free_excess_buffers)
+
+
+async def _spill_pages(cache: BundleCache, room_slots: int) -> None:
+    """Move pages to disk until the memory has `room_slots`.
+
+    Static pages go first, since they need to be written only once. Among them, and among the
+    others, those of flushes and replicas go first.
+    """
+    store, index = cache.page_store, cache.page_store.index
+    for group in list(cache.leftovers):
+        cache.release_leftover(group)
+    await run_in_thread(index.collect_garbage)
+    # Slots that a reader still holds count as freed.
+    excess_count = room_slots - store.memory_room_slots - index.count_retired_slots()
+
+    def spill_batch(ids: PageIds, *, is_static_only: bool) -> bool:
+        nonlocal excess_count
+        if is_static_only:
+            ids = ids[index.get_shared_flags(ids)]
+        if excess_count > 0:
+            excess_count -= store.move_pages(ids, 0, excess_count, may_use_memory=False)
+        return excess_count > 0
+
+    bundles = cache.list_complete()
+    bundles.sort(key=lambda item: (not item.is_flushing, item.key[1] in cache.local_groups))
+    for is_static_only in (True, False):
+        for bundle in bundles:
+            if excess_count > 0 and cache.pool.has_disk:
+                spill = functools.partial(spill_batch, is_static_only=is_static_only)
+                await _move_pages(cache, bundle.key, spill)
+    await run_in_thread(index.collect_garbage)
+
+
+def _vacate_slots(store: PageStore, ids: PageIds, first_slot: int) -> bool:
+    store.move_pages(ids, first_slot, len(ids), may_use_memory=True)
+    return True
+
+
+async def _move_pages(
+    cache: BundleCache, key: BundleKey, move_batch: Callable[[PageIds], bool]
+) -> None:
+    """Call the blocking `move_batch` for a held bundle's pages, until it returns False."""
+    if (bundle := cache.bundles.get(key)) and bundle.entries.done():
+        # After a `CacheError` the pages stay where they are.
+        with cache.unpinning(cache.pin(key)), contextlib.suppress(CacheError):
+            await run_in_thread(all, map(move_batch, bundle.pages.iterate_ids(MOVED_BATCH_PAGES)))
+
+
+async def _move_pieces(cache: BundleCache, bundle: Bundle) -> None:
     """Replace the pinned `bundle` by a copy. Its readers keep the original until they unpin it."""
-    cache, pool = context.cache, context.cache.pool
+    pool = cache.pool
     buffers: list[Buffer] = []
 
     def copy_piece(index: int) -> None:
@@ -50,6 +142,7 @@ async def _move_to_disk(context: NodeContext, bundle: Bundle) -> None:
 
     if not any(buffer.is_in_memory for buffer in bundle.buffers):
         return
+    entries = await bundle.entries
     try:
         for index in range(len(bundle.buffers)):
             await run_in_thread(copy_piece, index)
@@ -58,10 +151,9 @@ async def _move_to_disk(context: NodeContext, bundle: Bundle) -> None:
             await run_in_thread(pool.destroy, buffer)
         return
     copy = Bundle(bundle.key, buffers, bundle.byte_counts)
-    copy.part_digests = bundle.part_digests
-    copy.entries.set_result(await bundle.entries)
-    # The streams of a running transfer must agree on their number.
-    copy.share_count = bundle.share_count
+    copy.entries.set_result(entries)
+    copy.pages, copy.is_flushing = bundle.pages, bundle.is_flushing
+    copy.pages.owner_count += 1
     if cache.bundles.get(bundle.key) is bundle:
         cache.bundles[bundle.key] = copy
         cache.unpin(bundle)

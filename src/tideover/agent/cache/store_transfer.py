@@ -3,20 +3,30 @@
 import asyncio
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+
+import numpy as np
 
 from tideover.agent.cache.buffers import Buffer
+from tideover.agent.cache.bundle_pages import BundlePages, get_page_digests
 from tideover.agent.cache.bundles import Bundle, split_indices
+from tideover.agent.cache.page_index import ZERO_PAGE_ID
+from tideover.agent.cache.page_store import create_scratch
 from tideover.agent.context import NodeContext
-from tideover.errors import StoreError
+from tideover.errors import CorruptDataError, StoreError
+from tideover.paging import hash_pages
+from tideover.paging.slots import MISSING, PAGE_BYTES
 from tideover.protocol.identifiers import BundleKey
 from tideover.store.checkpoints import CheckpointStore, PieceEntry
+from tideover.store.digests import PART_BYTES
 from tideover.store.s3_settings import CONCURRENT_PART_COUNT, PART_SIZE
 from tideover.store.throttle import TokenBucket
 from tideover.store.upload_window import UploadWindow
+from tideover.support.libc import get_address
 from tideover.support.tasks import gather_all, run_in_thread
 
 STREAM_COUNT = 4
+PART_PAGES = PART_BYTES // PAGE_BYTES
 # How soon a waiting upload notices a higher rate or its cancellation.
 PACING_POLL_SECONDS = 0.25
 # The most that an upload has passed to its clients and the store has not confirmed: in each
@@ -38,10 +48,12 @@ class StoreFetch:
 
     Attributes:
         buffers: The buffers acquired so far, by piece index. The caller owns them.
+        pages: The caller owns them too.
     """
 
     def __init__(self, context: NodeContext, key: BundleKey) -> None:
         self.buffers: dict[int, Buffer] = {}
+        self.pages = BundlePages(context.cache.page_store.index)
         self._context = context
         self._checkpoints = CheckpointStore(context.store, context.job_id)
         self._key = key
@@ -56,8 +68,18 @@ class StoreFetch:
         """Return the entries of the verified pieces."""
         # A corrupt size must not reach the allocator.
         entries = await run_in_thread(self._checkpoints.read_index, self._key, verify_entries)
-        shares = split_indices([entry.byte_count for entry in entries], STREAM_COUNT)
+        sizes = [entry.total_bytes for entry in entries]
+        self._context.cache.note_fetch(self._key[1], sum(sizes))
+        shares = split_indices(sizes, STREAM_COUNT)
         await gather_all(run_in_thread(self._download, share, entries) for share in shares)
+        views = [self.buffers[index].view[: item.byte_count] for index, item in enumerate(entries)]
+        await run_in_thread(self.pages.add_pieces, views)
+
+        def download_pages(indices: Sequence[int]) -> None:
+            for index in indices:
+                self._download_pages(index, views[index])
+
+        await gather_all(run_in_thread(download_pages, share) for share in shares)
         return entries
 
     def _download(self, indices: Sequence[int], entries: list[PieceEntry]) -> None:
@@ -67,6 +89,25 @@ class StoreFetch:
             view = buffer.view[: entry.byte_count]
             self._checkpoints.download_piece(
                 self._key, index, view, entry.digest, self._pace, self._wait_for_retry
+            )
+
+    def _download_pages(self, index: int, piece: memoryview) -> None:
+        store, ids = self._context.cache.page_store, self.pages.ids[index]
+        digests, ids = get_page_digests(piece)[ids != ZERO_PAGE_ID], ids[ids != ZERO_PAGE_ID]
+
+        def accept_pages(start: int, data: memoryview) -> bool:
+            self._pace(len(data))
+            address, end = get_address(data), start + len(data) // PAGE_BYTES
+            if hash_pages(address, end - start) != digests[start:end].tobytes():
+                return False
+            positions = np.flatnonzero(store.index.get_locations(ids[start:end]) == MISSING)
+            store.write_pages(ids[start + positions], address + positions * PAGE_BYTES)
+            return True
+
+        if not store.index.has_pages(ids):
+            buffer = create_scratch(PART_PAGES)
+            self._checkpoints.download_pages(
+                self._key, index, len(ids), buffer, accept_pages, self._wait_for_retry
             )
 
     def _wait_for_retry(self, error: StoreError) -> None:
@@ -117,7 +158,7 @@ class Upload:
 
     def __init__(self, context: NodeContext, bundle: Bundle, flush_bucket: TokenBucket) -> None:
         self._context = context
-        self.meter = UploadMeter(sum(bundle.byte_counts))
+        self.meter = UploadMeter(bundle.count_bytes())
         self._checkpoints = CheckpointStore(context.store, context.job_id)
         self._bundle = bundle
         self._flush_bucket = flush_bucket
@@ -138,8 +179,10 @@ class Upload:
             for index in indices:
                 self._cpus = self._context.cache.cores.list_cpus()
                 await call_store(self._upload_piece, index, entries[index].digest)
+                if entries[index].page_count:
+                    await call_store(self._upload_pages, index)
 
-        shares = split_indices(bundle.byte_counts, STREAM_COUNT)
+        shares = split_indices([entry.total_bytes for entry in entries], STREAM_COUNT)
         # `UploadStarted` is durable before the index, from which a new coordinator may commit.
         await gather_all([self._context.save_events(), *map(upload_share, shares)])
         # The next node's upload starts after this one, so the last parts' time must pass too.
@@ -153,6 +196,28 @@ class Upload:
 
     def _upload_piece(self, index: int, digest: str) -> None:
         view = self._bundle.get_view(index)
+        pace = self._create_pace(len(view))
+        self._checkpoints.upload_piece(self._bundle.key, index, view, digest, pace)
+
+    def _upload_pages(self, index: int) -> None:
+        bundle, store = self._bundle, self._context.cache.page_store
+        ids, digests = bundle.pages.ids[index], get_page_digests(bundle.get_view(index))
+        positions = np.flatnonzero(ids != ZERO_PAGE_ID)
+        pace = self._create_pace(len(positions) * PAGE_BYTES)
+
+        def iterate_parts() -> Iterator[memoryview]:
+            for start in range(0, len(positions), PART_PAGES):
+                selected = positions[start : start + PART_PAGES]
+                pace(len(selected) * PAGE_BYTES)
+                part = create_scratch(len(selected))  # The store's client may keep it.
+                store.read_pages(ids[selected], part)
+                if hash_pages(get_address(part), len(selected)) != digests[selected].tobytes():
+                    raise CorruptDataError(f"a page of piece {index} of {bundle.key} has changed")
+                yield part
+
+        self._checkpoints.upload_pages(bundle.key, index, iterate_parts(), len(positions))
+
+    def _create_pace(self, object_bytes: int) -> Callable[[int], None]:
         offset = 0
 
         def pace(byte_count: int) -> None:
@@ -161,7 +226,7 @@ class Upload:
             self._check_cancellation()
             start_seconds = 0.0
             if offset % PART_SIZE == 0:
-                part_bytes = min(PART_SIZE, len(view) - offset)
+                part_bytes = min(PART_SIZE, object_bytes - offset)
                 if (rate := self._flush_bucket.bytes_per_second) is None:
                     self._window.admit(part_bytes)
                 else:
@@ -172,7 +237,7 @@ class Upload:
             self.meter.add_bytes(byte_count, time.monotonic())
 
         self._check_cancellation()
-        self._checkpoints.upload_piece(self._bundle.key, index, view, digest, pace)
+        return pace
 
     def _write_index(self, entries: list[PieceEntry]) -> None:
         self._check_cancellation()

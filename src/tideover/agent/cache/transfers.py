@@ -5,7 +5,7 @@ from collections import defaultdict, deque
 
 from tideover.agent.cache.buffers import CacheError
 from tideover.agent.cache.bundles import Bundle
-from tideover.agent.cache.peer_transfer import BundleMissingError, PeerFetch
+from tideover.agent.cache.peer_fetch import BundleMissingError, PeerFetch
 from tideover.agent.cache.store_transfer import StoreFetch, TransferCancelledError, Upload
 from tideover.agent.context import NodeContext
 from tideover.errors import CorruptDataError, StoreError
@@ -18,6 +18,8 @@ from tideover.support.tasks import run_in_thread
 Fetch = PeerFetch | StoreFetch
 
 TRANSFER_SAMPLE_COUNT = 3
+# The time of a fetch that moves less of its bundle says little about the link.
+MIN_MEASURED_SHARE = 0.25
 
 
 class Transfers:
@@ -83,10 +85,15 @@ class Transfers:
 
         failure = None
         try:
-            entries = await fetch.run(verify_entries)
-            for buffer in fetch.buffers.values():
-                if not buffer.is_in_memory:
-                    await run_in_thread(buffer.sync_to_disk)
+            with context.cache.count_transfer():
+                entries = await fetch.run(verify_entries)
+                for buffer in fetch.buffers.values():
+                    if not buffer.is_in_memory:
+                        await run_in_thread(buffer.sync_to_disk)
+                if context.cache.pool.page_disk_bytes:
+                    await run_in_thread(context.cache.page_store.sync_to_disk)
+                if not await context.cache.has_all_pages(fetch.pages):
+                    raise BundleMissingError("this node has lost one of its pages meanwhile")
         except CacheError as error:
             failure = events.FetchFailed(key, "cache", str(error))
         except BundleMissingError as error:
@@ -105,16 +112,19 @@ class Transfers:
             buffers = [fetch.buffers[index] for index in range(len(entries))]
             bundle = Bundle(key, buffers, byte_counts)
             if isinstance(fetch, PeerFetch):
-                bundle.part_digests = fetch.part_digests
-                # Concurrent fetches share the link, and reused parts do not cross it.
-                link_share = (context.received_bytes - start_bytes) / sum(byte_counts)
-                if link_share >= 0.5:  # Otherwise the time says little about the link.
+                # Concurrent fetches share the link, and shared pages do not cross it.
+                bundle_bytes = sum(entry.total_bytes for entry in entries)
+                link_share = (context.received_bytes - start_bytes) / bundle_bytes
+                if link_share >= MIN_MEASURED_SHARE:
                     seconds = (time.monotonic() - start_time) / link_share
                     self._samples_by_group[key[1]].append(seconds)
-            context.cache.add_verified(bundle, entries)
+            context.cache.add_verified(bundle, entries, fetch.pages)
             return
         for buffer in fetch.buffers.values():
             context.cache.pool.release(buffer)
+        context.cache.keep_leftover(key[1], fetch.pages)
+        if failure and failure.cause == "cache":
+            context.cache.release_leftover(key[1])
         if is_current and failure is not None:
             context.submit(failure)
 
@@ -131,6 +141,7 @@ class Transfers:
             except TransferCancelledError:
                 return
             except CorruptDataError:
+                await self._context.cache.verify(bundle)  # Others may share the damage.
                 event = events.BundleCorrupt(bundle.key)
         if self._uploads.get(bundle.key) is upload:
             del self._uploads[bundle.key]

@@ -96,12 +96,12 @@ class FilePublications:
             upload_piece(context.store, piece, prefix, label.group, self._pace)
 
         with context.cache.unpinning(bundle):
-            if self._final_bucket and not await context.cache.verify(bundle):
+            if self._final_bucket and not await context.cache.verify(bundle, includes_pages=False):
                 return False
             try:
                 await context.call_store(upload)
             except CorruptDataError:
-                if await context.cache.verify(bundle):
+                if await context.cache.verify(bundle, includes_pages=False):
                     raise
                 return False
         return True

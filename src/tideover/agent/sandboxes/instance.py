@@ -227,7 +227,8 @@ class SandboxInstance:
         try:
             if not is_valid:
                 raise CorruptDataError(f"the cached bundle {bundle.key} does not match its digest")
-            step = await self._restore(bundle)
+            async with self._context.cache.open_pages(bundle) as page_descriptors:
+                step = await self._restore(bundle, page_descriptors)
         except CorruptDataError as error:
             self._end_incarnation()
             self._submit(events.LoadFailed(self.instance_id, "bundle", str(error)))
@@ -236,7 +237,7 @@ class SandboxInstance:
         else:
             self._submit(events.LoadDone(self.instance_id, step, interrupted_step))
 
-    async def _restore(self, bundle: Bundle) -> int:
+    async def _restore(self, bundle: Bundle, page_descriptors: list[int]) -> int:
         """Return the step of `bundle`."""
         *pieces, file_piece = zip(bundle.buffers, bundle.byte_counts, strict=True)
         del pieces[len(self.ranks) :]  # The pieces of a last group's missing ranks are empty.
@@ -245,7 +246,7 @@ class SandboxInstance:
         assert incarnation is not None
         request = messages.Start(settings, bundle.key[0], tuple(count for _, count in pieces))
         descriptors = [self.limit.descriptor, file_channel]
-        descriptors += [buffer.descriptor for buffer, _ in pieces]
+        descriptors += [buffer.descriptor for buffer, _ in pieces] + page_descriptors
         reply = incarnation.call(request, messages.Restored, descriptors)
         os.close(file_channel)
         restored, _ = await asyncio.gather(reply, self.files.wait_until_ready())

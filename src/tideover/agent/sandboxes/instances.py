@@ -18,6 +18,7 @@ from tideover.connections.requests import (
     RankRequest,
     ShadowRequest,
 )
+from tideover.paging.slots import PAGE_BYTES
 from tideover.protocol import history, instructions
 from tideover.protocol.messages import BackgroundWork, Plan, PlanHeader, Progress
 from tideover.protocol.steps import Stage, get_step
@@ -86,18 +87,16 @@ class Instances:
         return self._sampled_mark
 
     def reserve_buffers(self, group_bytes: int) -> None:
-        """Allocate a spare's buffers in the background, again if the pieces' size doubles."""
+        """Allocate a spare's page store in the background, again if the bundles' size doubles."""
         if group_bytes <= 2 * self._reserved_bytes:
             return
         self._reserved_bytes = group_bytes
-        pool, parameters = self._context.cache.pool, self._context.settings.parameters
-        used_count = 2 * parameters.replica_count
-        # Uneven pieces may fit none of them, and must not spill to disk because of that.
-        bundle_count = min(used_count, pool.memory_budget_bytes // group_bytes - used_count)
-        if bundle_count > 0:
-            piece_count = bundle_count * parameters.group_size
-            byte_counts = [group_bytes // parameters.group_size] * piece_count
-            self._context.tasks.start(self._context.cache.reserve_buffers(byte_counts))
+        cache, replica_count = self._context.cache, self._context.settings.parameters.replica_count
+        # The rest of the budget is for the ranks, whose size the node does not know yet.
+        byte_count = min(
+            (replica_count + 1) * group_bytes, cache.pool.page_budget_bytes - group_bytes
+        )
+        self._context.tasks.start(cache.reserve_slots(byte_count // PAGE_BYTES))
 
     def set_gate(self, step: int | None) -> None:
         """Let no rank of this node go beyond `step` completed steps."""

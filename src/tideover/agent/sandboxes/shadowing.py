@@ -4,7 +4,7 @@ import asyncio
 import socket
 from collections.abc import Callable, Sequence
 
-from tideover.agent.cache.peer_transfer import lower_priority
+from tideover.agent.cache.peer_sender import lower_priority
 from tideover.agent.context import NodeContext
 from tideover.agent.files.service import FileService
 from tideover.agent.memory import read_memory

@@ -1,0 +1,232 @@
+"""Which pages the node has, who refers to them, and which slots are free. It does no I/O."""
+
+import contextlib
+import itertools
+import threading
+from collections import deque
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tideover.checkpoint.pages import ZERO_DIGEST
+from tideover.native.structures import Int64Array
+from tideover.paging.kernel import store_index
+from tideover.paging.library import get_function
+from tideover.paging.slots import DISK_SLOT, MISSING, ZEROS
+
+Digests = NDArray[np.int64]
+"""Two words for each page."""
+PageIds = NDArray[np.int32]
+Locations = NDArray[np.int64]
+Extents = NDArray[np.uint32]
+"""A first slot and a page count for each extent."""
+Flags = NDArray[np.bool_]
+
+ZERO_PAGE_ID = 0
+# Other threads get the lock after this many pages.
+_BATCH_PAGES = 1 << 16
+_MIN_CAPACITY = 1 << 10
+_ID_ARRAY_TYPES: dict[str, Any] = {
+    "digests": (np.int64, 2),
+    "locations": np.int64,
+    "reference_counts": np.int32,
+    "shared_flags": np.bool_,
+    "free_ids": np.int32,
+}
+
+
+def call_native(function: Callable[..., int], *arguments: int | NDArray[Any]) -> int:
+    """Call a function of the paging library, without the interpreter's lock."""
+    values = (item if isinstance(item, int) else item.ctypes.data for item in arguments)
+    result: int = get_function(function)(*values)
+    return result
+
+
+def list_slots(extents: Extents) -> Locations:
+    """Return every slot of `extents`."""
+    first_slots, counts = extents.astype(np.int64).T
+    slots: Locations = np.repeat(first_slots - np.cumsum(counts) + counts, counts)
+    return slots + np.arange(len(slots))
+
+
+def count_slots(extents: Extents) -> int:
+    """Return the number of slots in `extents`."""
+    return int(extents[:, 1].sum())
+
+
+class SlotTier:
+    """The slots of one file. `flag` is part of each of them."""
+
+    def __init__(self, state: store_index.Tier, flag: int) -> None:
+        self.state, self.flag = state, flag
+        self.slot_count = 0
+        self.use_counts = np.zeros(0, np.uint16)
+
+    @property
+    def free_count(self) -> int:
+        """The slots that hold no page and are not allocated."""
+        return self.slot_count - self.state.used_count
+
+
+class PageIndex:
+    """Thread-safe. Methods can block for the lock, unless they say that they defer their work.
+
+    Attributes:
+        loss_count: Rises whenever a page that has references loses its location.
+    """
+
+    def __init__(self) -> None:
+        self.loss_count = 0
+        self._state = store_index.Index.create()
+        self.memory = SlotTier(self._state.memory, 0)
+        self.disk = SlotTier(self._state.disk, DISK_SLOT)
+        self._arrays = {name: np.zeros(0, dtype) for name, dtype in _ID_ARRAY_TYPES.items()}
+        self._cells = np.zeros(0, np.int64)
+        self._lock = threading.Lock()
+        self._released: deque[PageIds] = deque()
+        self._deferred_extents: deque[Extents] = deque()
+        self._sequence = itertools.count()
+        self._readers: set[int] = set()  # By their numbers from `_sequence`.
+        self._retired: deque[tuple[int, Locations]] = deque()
+        self.add_references(np.frombuffer(ZERO_DIGEST, np.int64).reshape(1, 2))
+        self._arrays["locations"][ZERO_PAGE_ID] = ZEROS
+
+    @property
+    def has_garbage(self) -> bool:
+        """Whether `collect_garbage` may free slots."""
+        return bool(self._released or self._retired or self._deferred_extents)
+
+    def add_references(self, digests: Digests) -> PageIds:
+        """Return the id of each digest. `release` inverts this."""
+        ids = np.empty(len(digests), np.int32)
+        for start in range(0, len(digests), _BATCH_PAGES):
+            batch = digests[start : start + _BATCH_PAGES]
+            with self._lock:
+                self._reserve_ids(len(batch))
+                call_native(store_index.add_references, self._state, batch, len(batch), ids[start:])
+        return ids
+
+    def release(self, ids: PageIds) -> None:
+        """Defer to `collect_garbage` the removal of one reference for each of `ids`."""
+        self._released.extend(
+            ids[start : start + _BATCH_PAGES] for start in range(0, len(ids), _BATCH_PAGES)
+        )
+
+    def collect_garbage(self) -> None:
+        """Free the slots of released pages, and those that pages have left."""
+        while self._released:
+            with self._lock, contextlib.suppress(IndexError):
+                ids = self._released.pop()
+                call_native(store_index.remove_references, self._state, ids, len(ids))
+        with self._lock:
+            while self._deferred_extents:
+                extents = self._deferred_extents.pop()
+                call_native(store_index.release_extents, self._state, extents, len(extents))
+            while self._retired and all(self._retired[0][0] < item for item in {*self._readers}):
+                locations = self._retired.popleft()[1]
+                call_native(store_index.release_locations, self._state, locations, len(locations))
+
+    def count_retired_slots(self) -> int:
+        """Return how many slots only wait for the end of a `hold_locations`. Does not block."""
+        return sum(len(locations) for _, locations in list(self._retired))
+
+    @contextlib.contextmanager
+    def hold_locations(self) -> Iterator[None]:
+        """Keep a referenced page readable at each location that it has within the block."""
+        self._readers.add(number := next(self._sequence))
+        try:
+            yield
+        finally:
+            self._readers.remove(number)
+
+    def get_locations(self, ids: PageIds) -> Locations:
+        """Return where the pages are now."""
+        with self._lock:
+            return self._arrays["locations"].take(ids)
+
+    def get_shared_flags(self, ids: PageIds) -> Flags:
+        """Return which pages have had more than one reference."""
+        with self._lock:
+            return self._arrays["shared_flags"].take(ids)
+
+    def has_pages(self, ids: PageIds) -> bool:
+        """Return whether no page is missing."""
+        return not (self.get_locations(ids) == MISSING).any()
+
+    def add_locations(self, ids: PageIds, slots: Locations) -> None:
+        """Let the pages that are still missing use `slots`, which the caller has allocated."""
+        old = np.full(len(ids), MISSING)
+        with self._lock:
+            call_native(store_index.replace_locations, self._state, ids, old, slots, len(ids))
+
+    def move_pages(self, ids: PageIds, old: Locations, new: Locations) -> None:
+        """Replace `old`, which was read within the running `hold_locations`, by `new`."""
+        retired = old.copy()
+        with self._lock:
+            call_native(store_index.replace_locations, self._state, ids, retired, new, len(ids))
+            self._retired.append((next(self._sequence), retired))
+            self.loss_count += bool(((new == MISSING) & (retired != MISSING)).any())
+
+    def take_extents(self, tier: SlotTier, page_count: int, min_run_pages: int = 1) -> Extents:
+        """Allocate up to `page_count` slots. `release_extents` frees those that no page uses."""
+        extents = np.empty((page_count, 2), np.uint32)
+        with self._lock:
+            arguments = (tier.flag, page_count, min_run_pages, extents)
+            return extents[: call_native(store_index.take_extents, tier.state, *arguments)].copy()
+
+    def release_extents(self, extents: Extents) -> None:
+        """End an allocation."""
+        with self._lock:
+            call_native(store_index.release_extents, self._state, extents, len(extents))
+
+    def defer_extents(self, extents: Extents) -> None:
+        """Defer `release_extents` to `collect_garbage`."""
+        self._deferred_extents.append(extents)
+
+    def append_slots(self, tier: SlotTier, page_count: int) -> Extents:
+        """Return new slots at the end of `tier`, as an allocation."""
+        with self._lock:
+            start, end = tier.slot_count, tier.slot_count + page_count
+            if end > len(tier.use_counts):
+                tier.use_counts = _extend_array(tier.use_counts, 2 * end)
+                tier.state.use_counts = store_index.CountArray(tier.use_counts.ctypes.data)
+            tier.use_counts[start:end] = 1
+            tier.state.used_count += page_count
+            tier.slot_count = tier.state.slot_limit = end
+        return np.array([[tier.flag | start, page_count]], np.uint32)
+
+    def limit_slots(self, tier: SlotTier, slot_limit: int) -> None:
+        """Allocate no slot from `slot_limit` on, until `tier` grows or is trimmed."""
+        with self._lock:
+            tier.state.slot_limit = min(slot_limit, tier.slot_count)
+
+    def trim_slots(self, tier: SlotTier, min_slot_count: int) -> None:
+        """Remove the free slots at the end of `tier`, down to `min_slot_count`."""
+        with self._lock:
+            if min_slot_count < tier.slot_count:
+                is_used = tier.use_counts[min_slot_count : tier.slot_count][::-1] != 0
+                tier.slot_count -= int(is_used.argmax()) if is_used.any() else len(is_used)
+            tier.state.slot_limit = tier.slot_count
+            tier.state.first_free = min(tier.state.first_free, tier.slot_count)
+
+    def _reserve_ids(self, count: int) -> None:
+        """Keep the hash table at most half full."""
+        state = self._state
+        required_count = state.id_count + max(0, count - state.free_id_count)
+        if required_count <= len(self._cells) // 2:
+            return
+        capacity = max(_MIN_CAPACITY, 1 << (required_count - 1).bit_length())
+        for name, array in self._arrays.items():
+            self._arrays[name] = _extend_array(array, capacity)
+            setattr(state, name, self._arrays[name].ctypes.data)
+        old_cells, self._cells = self._cells, np.zeros(2 * capacity, np.int64)
+        state.cells, state.cell_mask = Int64Array(self._cells.ctypes.data), len(self._cells) - 1
+        call_native(store_index.insert_cells, state, old_cells, len(old_cells))
+
+
+def _extend_array(array: NDArray[Any], length: int) -> NDArray[Any]:
+    extended = np.zeros((length, *array.shape[1:]), array.dtype)
+    extended[: len(array)] = array
+    return extended

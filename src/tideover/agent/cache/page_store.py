@@ -1,0 +1,300 @@
+"""The node's pages, each once: in one memory file up to the budget, and in one disk file beyond."""
+
+import contextlib
+import fcntl
+import math
+import os
+import shutil
+import socket
+import threading
+from collections.abc import Iterator
+
+import numpy as np
+import psutil
+
+from tideover.agent.cache.buffers import (
+    MAX_BUDGET_AGE_SECONDS,
+    BufferPool,
+    CacheError,
+    CacheTruncatedError,
+    convert_write_errors,
+)
+from tideover.agent.cache.mappings import HUGE_PAGE_BYTES, allocate_huge_pages, map_file
+from tideover.agent.cache.page_index import (
+    Digests,
+    Extents,
+    Locations,
+    PageIds,
+    PageIndex,
+    call_native,
+    count_slots,
+    list_slots,
+)
+from tideover.errors import CorruptDataError
+from tideover.paging.kernel import store_io
+from tideover.paging.slots import DISK_SLOT, MISSING, PAGE_BYTES
+from tideover.support.alignment import round_up
+from tideover.support.libc import create_memory_file, get_address
+from tideover.support.units import format_size
+
+HUGE_PAGE_SLOTS = HUGE_PAGE_BYTES // PAGE_BYTES
+# The memory file grows, while it can, rather than give shorter extents.
+MIN_MEMORY_RUN_PAGES = 16
+# The disk file grows, while it can, rather than take shorter writes.
+MIN_DISK_RUN_PAGES = 64
+# The disk file leaves this share of the free space to the node's other files.
+DISK_RESERVE_SHARE = 0.05
+
+
+def create_scratch(page_count: int = store_io.SCRATCH_PAGES) -> memoryview:
+    """Return a buffer that is aligned for direct I/O."""
+    memory = np.empty((page_count + 1) * PAGE_BYTES, np.uint8)  # A new mapping would fault.
+    return memory[-memory.ctypes.data % PAGE_BYTES :][: page_count * PAGE_BYTES].data
+
+
+class PageStore:
+    """Shares the budgets of `pool`. Methods block, and are thread-safe.
+
+    A reader keeps a reference to its pages, and uses locations only within `index.hold_locations`.
+    """
+
+    def __init__(self, pool: BufferPool) -> None:
+        self.index = PageIndex()
+        self._pool = pool
+        self._files = files = store_io.Files.create()
+        files.memory_descriptor, files.disk_descriptor = create_memory_file("tideover-pages"), -1
+        # The mapping never moves, since native code uses it without a lock.
+        mapped_bytes = round_up(psutil.virtual_memory().total, HUGE_PAGE_BYTES)
+        self._view = map_file(files.memory_descriptor, mapped_bytes, is_populated=False)
+        files.memory_address = get_address(self._view)
+        self._has_direct_io = False
+        self._memory_lock, self._disk_lock = threading.RLock(), threading.Lock()
+
+    @property
+    def descriptors(self) -> list[int]:
+        """The memory file, and the disk file once it exists."""
+        descriptors = (self._files.memory_descriptor, self._files.disk_descriptor)
+        return [descriptor for descriptor in descriptors if descriptor >= 0]
+
+    @property
+    def used_slots(self) -> int:
+        """The slots of both files that are not free."""
+        return self.index.memory.state.used_count + self.index.disk.state.used_count
+
+    @property
+    def max_memory_slots(self) -> int:
+        """The size that the budget allows the memory file."""
+        return min(self._pool.page_budget_bytes, len(self._view)) // PAGE_BYTES
+
+    @property
+    def memory_room_slots(self) -> int:
+        """The slots that are free within the budget, with those that the file can grow by."""
+        return self.max_memory_slots - self.index.memory.state.used_count
+
+    def check_size(self) -> None:
+        """End this node if the memory file has shrunk. Does not block."""
+        if not self._memory_lock.acquire(blocking=False):
+            return  # The holder checks it.
+        size = os.fstat(self._files.memory_descriptor).st_size
+        expected_size = self.index.memory.slot_count * PAGE_BYTES
+        self._memory_lock.release()
+        if size < expected_size:
+            raise CacheTruncatedError(
+                f"a file of the piece cache has {size} bytes, expected {expected_size}"
+            )
+
+    def take_slots(self, page_count: int, *, may_use_memory: bool = True) -> Extents:
+        """Allocate `page_count` slots, or as many as there is room for, first in memory."""
+        index, parts = self.index, [np.empty((0, 2), np.uint32)]
+        index.collect_garbage()
+
+        def count_missing() -> int:
+            return page_count - sum(map(count_slots, parts))
+
+        tiers = [
+            (index.memory, MIN_MEMORY_RUN_PAGES, self.grow_memory),
+            (index.disk, MIN_DISK_RUN_PAGES, self._grow_disk),
+        ]
+        for tier, min_run_pages, grow in tiers[not may_use_memory :]:
+            while missing_count := count_missing():
+                parts.append(index.take_extents(tier, missing_count, min_run_pages))
+                if (missing_count := count_missing()) and not grow(missing_count):
+                    parts.append(index.take_extents(tier, missing_count))
+                    break
+        return np.concatenate(parts)
+
+    @contextlib.contextmanager
+    def allocate_slots(self, count: int, *, may_use_memory: bool = True) -> Iterator[Locations]:
+        """Yield `count` slots, or raise `CacheError`. Those that get no page are freed."""
+        extents = self.take_slots(count, may_use_memory=may_use_memory)
+        try:
+            if missing_count := count - count_slots(extents):
+                raise self.create_room_error(missing_count)
+            yield list_slots(extents)
+        finally:
+            self.index.release_extents(extents)
+
+    def create_room_error(self, page_count: int) -> CacheError:
+        """Describe a failed allocation."""
+        pool = self._pool
+        return CacheError(
+            f"the piece cache has no room for another {format_size(page_count * PAGE_BYTES)}: it "
+            f"may use {format_size(pool.memory_budget_bytes)} of memory, and "
+            f"{pool.spill_directory} {'has no space left' if pool.has_disk else 'is in memory too'}"
+            "; see --cache-memory and --cache-directory"
+        )
+
+    def grow_memory(self, page_count: int) -> bool:
+        """Add `page_count` resident slots, as far as the budget allows. Return whether it did."""
+        tier, descriptor = self.index.memory, self._files.memory_descriptor
+        if tier.slot_count >= self.max_memory_slots:
+            return False
+        self._pool.update_budget(MAX_BUDGET_AGE_SECONDS)
+        with self._pool.count_allocation():
+            with self._memory_lock:
+                self.check_size()
+                start = tier.slot_count
+                end = min(round_up(start + page_count, HUGE_PAGE_SLOTS), self.max_memory_slots)
+                if end <= start or tier.state.slot_limit < start:
+                    return False
+                os.ftruncate(descriptor, end * PAGE_BYTES)
+                extents = self.index.append_slots(tier, end - start)
+                self._pool.page_memory_bytes = end * PAGE_BYTES
+            allocate_huge_pages(descriptor, start * PAGE_BYTES, end * PAGE_BYTES)
+            try:
+                os.posix_fallocate(descriptor, start * PAGE_BYTES, (end - start) * PAGE_BYTES)
+            except OSError:  # The slots stay allocated, since a write to one could raise SIGBUS.
+                return False
+        self.index.release_extents(extents)
+        return True
+
+    def trim_memory(self, min_slot_count: int) -> None:
+        """Give the free slots at the end of the memory file back to the kernel."""
+        with self._memory_lock:
+            self.check_size()
+            self.index.trim_slots(self.index.memory, min_slot_count)
+            self._pool.page_memory_bytes = self.index.memory.slot_count * PAGE_BYTES
+            os.ftruncate(self._files.memory_descriptor, self._pool.page_memory_bytes)
+
+    def trim_disk(self, min_slot_count: int) -> None:
+        """Like `trim_memory`."""
+        with self._disk_lock, contextlib.suppress(OSError):
+            self.index.trim_slots(self.index.disk, min_slot_count)
+            self._pool.page_disk_bytes = self.index.disk.slot_count * PAGE_BYTES
+            os.ftruncate(self._files.disk_descriptor, self._pool.page_disk_bytes)
+
+    def sync_to_disk(self) -> None:
+        """Raise the error of any write that the kernel or the device has deferred."""
+        if self.index.disk.state.used_count:
+            with convert_write_errors():
+                os.fdatasync(self._files.disk_descriptor)
+
+    def read_pages(self, ids: PageIds, target: memoryview) -> None:
+        """Copy pages into the aligned `target`, unverified."""
+        with self.index.hold_locations():
+            arguments = (self.index.get_locations(ids), len(ids), get_address(target))
+            if error := call_native(store_io.read_pages, self._files, *arguments):
+                raise CorruptDataError(f"a cached page cannot be read: {os.strerror(-error)}")
+
+    def write_pages(self, ids: PageIds, addresses: Locations) -> None:
+        """Store the verified pages at the aligned `addresses`."""
+        with self.allocate_slots(len(ids)) as slots:
+            self._write_slots(addresses, slots)
+            self.confirm_pages(ids, slots)
+
+    def confirm_pages(self, ids: PageIds, slots: Locations) -> None:
+        """Make the filled `slots` the locations of the pages that are still missing."""
+        self._sync_slots(slots)
+        self.index.add_locations(ids, slots)
+
+    def move_pages(
+        self, ids: PageIds, first_slot: int, max_count: int, *, may_use_memory: bool
+    ) -> int:
+        """Move up to `max_count` pages out of the memory from `first_slot` on. Return how many.
+
+        Raises:
+            CacheError: There is no room for them, or the disk has failed.
+        """
+        with self.index.hold_locations():
+            locations = self.index.get_locations(ids)
+            indices = np.flatnonzero((locations >= first_slot) & (locations < DISK_SLOT))
+            indices = np.sort(indices[np.unique(ids[indices], return_index=True)[1]])[:max_count]
+            if not len(indices):
+                return 0
+            old = locations[indices]
+            with self.allocate_slots(len(old), may_use_memory=may_use_memory) as slots:
+                self._write_slots(self._files.memory_address + old * PAGE_BYTES, slots)
+                self._sync_slots(slots)
+                self.index.move_pages(ids[indices], old, slots)
+        return len(old)
+
+    def verify_pages(self, ids: PageIds, digests: Digests) -> bool:
+        """Return whether all pages are here and have their digests. Drop those that do not."""
+        is_invalid, scratch = np.empty(len(ids), np.bool_), create_scratch()
+        with self.index.hold_locations():
+            locations = self.index.get_locations(ids)
+            arguments = (locations, digests, len(ids), get_address(scratch), is_invalid)
+            call_native(store_io.verify_pages, self._files, *arguments)
+            if invalid_count := np.count_nonzero(is_invalid):
+                missing = np.full(invalid_count, MISSING)
+                self.index.move_pages(ids[is_invalid], locations[is_invalid], missing)
+        return not invalid_count
+
+    def send_pages(
+        self, connection: socket.socket, locations: Locations, scratch: memoryview
+    ) -> None:
+        """The socket reads `locations` until the peer has received them."""
+        arguments = (connection.fileno(), locations, len(locations), get_address(scratch))
+        if error := -call_native(store_io.send_pages, self._files, *arguments):
+            self.check_size()
+            raise OSError(error, os.strerror(error))
+
+    def receive_pages(
+        self, connection: socket.socket, slots: Locations, digests: Digests, scratch: memoryview
+    ) -> None:
+        """Fill `slots`. Raise `CorruptDataError` unless the pages have `digests`."""
+        arguments = (connection.fileno(), slots, digests, len(slots), get_address(scratch))
+        result = call_native(store_io.receive_pages, self._files, *arguments)
+        if result == store_io.RECEIVED_CORRUPT:
+            raise CorruptDataError("a page has a wrong digest")
+        if result:
+            with convert_write_errors() if result > 0 else contextlib.nullcontext():
+                raise OSError(abs(result), os.strerror(abs(result)))
+
+    def _sync_slots(self, slots: Locations) -> None:
+        """Do not let other bundles share a page whose write the kernel has only buffered."""
+        if not self._has_direct_io and slots.max(initial=0) >= DISK_SLOT:
+            self.sync_to_disk()
+
+    def _write_slots(self, addresses: Locations, slots: Locations) -> None:
+        if error := -call_native(store_io.write_pages, self._files, addresses, slots, len(slots)):
+            with convert_write_errors():
+                raise OSError(error, os.strerror(error))
+
+    def _grow_disk(self, page_count: int) -> bool:
+        pool, tier = self._pool, self.index.disk
+        if not pool.has_disk:
+            return False
+        with self._disk_lock:
+            try:
+                free_bytes = shutil.disk_usage(pool.spill_directory).free * (1 - DISK_RESERVE_SHARE)
+                page_count = round_up(page_count, HUGE_PAGE_SLOTS)
+                page_count = min(page_count, math.floor(free_bytes / PAGE_BYTES))
+                if page_count < MIN_DISK_RUN_PAGES:
+                    return False
+                offset = tier.slot_count * PAGE_BYTES
+                os.posix_fallocate(self._open_disk_file(), offset, page_count * PAGE_BYTES)
+            except OSError:
+                return False
+            self.index.release_extents(self.index.append_slots(tier, page_count))
+            pool.page_disk_bytes = tier.slot_count * PAGE_BYTES
+        return True
+
+    def _open_disk_file(self) -> int:
+        if self._files.disk_descriptor < 0:
+            descriptor = self._pool.create_file()
+            with contextlib.suppress(OSError):  # The file system has no direct I/O.
+                fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+                self._has_direct_io = True
+            self._files.disk_descriptor = descriptor
+        return self._files.disk_descriptor

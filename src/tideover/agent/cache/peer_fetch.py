@@ -1,0 +1,221 @@
+"""Fetches a bundle from another node: its pieces, and then the pages that this node lacks.
+
+Each stream has a thread on one rank's core, and takes its orders from a common queue. `peer_sender`
+describes the messages.
+"""
+
+import asyncio
+import contextlib
+import mmap
+import socket
+import threading
+from collections import deque
+from collections.abc import Callable, Iterator
+from typing import TypeVar
+
+import msgspec
+
+from tideover.agent.cache.buffers import Buffer, get_capacity
+from tideover.agent.cache.bundle_pages import Batch, BundlePages, get_page_digests, split_batches
+from tideover.agent.cache.bundles import MIN_SHARE_BYTES, Part, create_entries, list_parts
+from tideover.agent.cache.capacity import belongs_on_disk, check_replica_room
+from tideover.agent.cache.page_index import Digests, PageIds
+from tideover.agent.cache.page_store import create_scratch
+from tideover.agent.cache.peer_sender import (
+    Layout,
+    PageOrder,
+    PartOrder,
+    Verdict,
+    get_call_bytes,
+    make_blocking,
+)
+from tideover.agent.context import NodeContext
+from tideover.connections.framing import encode_frame, receive_frame, receive_into_blocking
+from tideover.connections.requests import PiecesRequest
+from tideover.errors import CorruptDataError
+from tideover.paging.slots import MISSING, PAGE_BYTES
+from tideover.protocol.identifiers import BundleKey
+from tideover.protocol.messages import Source
+from tideover.store.checkpoints import PieceEntry
+from tideover.store.digests import PART_BYTES, compute_part_digest, get_part
+from tideover.support.alignment import round_up
+from tideover.support.tasks import gather_all, run_in_thread
+
+Item = TypeVar("Item")
+
+_layout_decoder: msgspec.msgpack.Decoder[Layout | None] = msgspec.msgpack.Decoder(Layout | None)
+
+
+class BundleMissingError(Exception):
+    """The source does not hold the bundle."""
+
+
+class PeerFetch:
+    """Fetches one bundle from one node. The caller owns `buffers`, by piece index, and `pages`."""
+
+    def __init__(self, context: NodeContext, key: BundleKey, source: Source) -> None:
+        self.buffers: dict[int, Buffer] = {}
+        self.pages = BundlePages(context.cache.page_store.index)
+        self._context = context
+        self._key = key
+        self._source = source
+        self._connections: list[socket.socket] = []
+        self._is_cancelled = False
+
+    def cancel(self) -> None:
+        """Make `run` raise `OSError` soon."""
+        self._is_cancelled = True
+        for connection in self._connections:
+            with contextlib.suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
+
+    async def run(self, verify_entries: Callable[[list[PieceEntry]], None]) -> list[PieceEntry]:
+        """Return the entries of the verified pieces, whose pages the node has."""
+        try:
+            layout = await self._open_stream(0)
+            verify_entries(layout.entries)
+            self.pages.changed_count = layout.changed_count
+            bundle_bytes = sum(entry.total_bytes for entry in layout.entries)
+            self._context.cache.note_fetch(self._key[1], bundle_bytes)
+            capacity = sum(get_capacity(entry.byte_count) for entry in layout.entries)
+            check_replica_room(self._context, self, self._key[1], capacity)
+            share_count = self._context.cache.cores.choose_share_count()
+            stream_count = min(share_count, bundle_bytes // MIN_SHARE_BYTES)
+            await gather_all(map(self._open_stream, range(1, stream_count)))
+            try:
+                await self._fetch_pages(await self._fetch_pieces(layout.entries), capacity)
+            except CorruptDataError as error:
+                await self._report_corruption()
+                message = f"the copy from {self._source.node_id} has a wrong digest"
+                raise CorruptDataError(message) from error
+            return layout.entries
+        finally:
+            self._context.cache.incoming_bytes.pop(self, None)
+            self._close_streams(is_valid=True)
+
+    async def _report_corruption(self) -> None:
+        """Use a new stream, since the sender may be writing to the others."""
+        self._close_streams(is_valid=True)
+        with contextlib.suppress(OSError, BundleMissingError):
+            await self._open_stream(0)
+        self._close_streams(is_valid=False)
+
+    def _close_streams(self, *, is_valid: bool) -> None:
+        while self._connections:
+            with self._connections.pop() as connection, contextlib.suppress(OSError):
+                connection.setblocking(False)
+                connection.send(encode_frame(Verdict(is_valid)))
+
+    async def _open_stream(self, share_index: int) -> Layout:
+        network, request = self._context.network, PiecesRequest(self._key, share_index)
+        connection = await network.connect(self._source.node_id, self._source.address, request)
+        self._connections.append(connection)
+        if self._is_cancelled:
+            raise ConnectionAbortedError("the fetch was cancelled")
+        async with asyncio.timeout(network.timeout_seconds):
+            layout = await receive_frame(connection, _layout_decoder)
+        if layout is None:
+            raise BundleMissingError(f"{self._source.node_id} does not hold it")
+        make_blocking(connection, network.timeout_seconds)
+        return layout
+
+    async def _run_streams(
+        self, receive: Callable[[socket.socket, Iterator[Item]], None], items: list[Item]
+    ) -> None:
+        """Divide `items` among the streams as they become free. One failure ends all."""
+        queue = deque(items)
+
+        def take_items() -> Iterator[Item]:
+            with contextlib.suppress(IndexError):
+                while True:
+                    yield queue.popleft()
+
+        def run_stream(connection: socket.socket) -> None:
+            try:
+                receive(connection, take_items())
+            except BaseException:
+                queue.clear()
+                raise
+
+        streams = enumerate(self._connections[: len(items)])
+        run_share = self._context.cache.cores.run_share
+        await gather_all(run_share(index, run_stream, item) for index, item in streams)
+
+    async def _fetch_pieces(self, entries: list[PieceEntry]) -> list[memoryview]:
+        context, byte_counts = self._context, [entry.byte_count for entry in entries]
+        pool, locks = context.cache.pool, [threading.Lock() for _ in entries]
+        is_for_disk = belongs_on_disk(context, self._key[1], byte_counts)
+        acquire = pool.acquire_preferring_disk if is_for_disk else pool.acquire
+        part_digests: dict[Part, bytes] = {}
+
+        def receive_parts(connection: socket.socket, parts: Iterator[Part]) -> None:
+            scratch = create_scratch(PART_BYTES // PAGE_BYTES)
+            for index, part_index in parts:
+                connection.sendall(encode_frame(PartOrder(index, part_index)))
+                with locks[index]:
+                    if index not in self.buffers:
+                        self.buffers[index] = acquire(byte_counts[index])
+                buffer = self.buffers[index]
+                target = get_part(buffer.view[: byte_counts[index]], part_index)
+                target = target if buffer.is_in_memory else scratch[: len(target)]
+                context.inbound.consume(len(target))
+                receive_into_blocking(connection, target)
+                context.received_bytes += len(target)
+                part_digests[index, part_index] = compute_part_digest(target)
+                if not buffer.is_in_memory:
+                    padded = scratch[: round_up(len(target), mmap.PAGESIZE)]
+                    buffer.write_to_disk(part_index * PART_BYTES, padded)
+
+        await self._run_streams(receive_parts, list_parts(byte_counts))
+        page_counts = [entry.page_count for entry in entries]
+        if create_entries(byte_counts, page_counts, part_digests) != entries:
+            raise CorruptDataError("a piece has a wrong digest")
+        return [self.buffers[index].view[:count] for index, count in enumerate(byte_counts)]
+
+    async def _fetch_pages(self, pieces: list[memoryview], piece_bytes: int) -> None:
+        context, store = self._context, self._context.cache.page_store
+        digests = list(map(get_page_digests, pieces))
+
+        def select_missing() -> list[PageIds]:
+            self.pages.add_pieces(pieces)
+            store.index.collect_garbage()
+            return self.pages.select_missing()
+
+        def send_order(connection: socket.socket, batch: Batch) -> tuple[PageIds, Digests]:
+            piece_index, indices = batch
+            ids = self.pages.ids[piece_index]
+            # A concurrent fetch may have brought some meanwhile.
+            indices = indices[store.index.get_locations(ids[indices]) == MISSING]
+            connection.sendall(encode_frame(PageOrder(piece_index, indices.tobytes())))
+            return ids[indices], digests[piece_index].take(indices, axis=0)
+
+        def receive_batches(connection: socket.socket, batches: Iterator[Batch]) -> None:
+            scratch, ordered = create_scratch(), None
+            for batch in batches:
+                previous, ordered = ordered, send_order(connection, batch)
+                if previous:
+                    self._receive_pages(connection, *previous, scratch)
+            if ordered:
+                self._receive_pages(connection, *ordered, scratch)
+
+        selections = await run_in_thread(select_missing)
+        missing_count = sum(map(len, selections))
+        check_replica_room(context, self, self._key[1], piece_bytes + missing_count * PAGE_BYTES)
+        if missing_count > store.memory_room_slots:
+            await context.cache.wait_for_captures(context.network.timeout_seconds)
+        await self._run_streams(receive_batches, split_batches(selections, len(self._connections)))
+
+    def _receive_pages(
+        self, connection: socket.socket, ids: PageIds, digests: Digests, scratch: memoryview
+    ) -> None:
+        context, store = self._context, self._context.cache.page_store
+        call_pages = get_call_bytes(context.inbound) // PAGE_BYTES
+        with store.allocate_slots(len(ids)) as slots:
+            for start in range(0, len(ids), call_pages):
+                part = slots[start : start + call_pages]
+                context.inbound.consume(len(part) * PAGE_BYTES)
+                store.receive_pages(connection, part, digests[start:], scratch)
+                context.received_bytes += len(part) * PAGE_BYTES
+            store.confirm_pages(ids, slots)
+        if self in context.cache.incoming_bytes:
+            context.cache.incoming_bytes[self] -= len(ids) * PAGE_BYTES

@@ -1,0 +1,155 @@
+"""One node's page store: its index, its sharing, its budgets and its damage."""
+
+import asyncio
+import os
+import random
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from tests.agent.caches import (
+    add_bundle,
+    capture_pages,
+    create_context,
+    create_pages,
+    damage_page,
+    read_pages,
+    stage_pages,
+)
+from tideover.agent.cache.buffers import CacheTruncatedError
+from tideover.agent.cache.page_index import PageIndex
+from tideover.agent.cache.spill import prepare_capture, shrink_cache
+from tideover.paging.slots import DISK_SLOT, PAGE_BYTES
+from tideover.protocol import events
+
+STATIC_COUNT = CHANGED_COUNT = 1000
+
+
+def create_state(step):
+    """Runs of 100 static and of 100 changing pages alternate."""
+    values = range(1, STATIC_COUNT + CHANGED_COUNT + 1)
+    return create_pages(value + 10_000 * step * ((value - 1) // 100 % 2) for value in values)
+
+
+def count_used_slots(cache):
+    cache.page_store.index.collect_garbage()
+    return cache.page_store.used_slots
+
+
+def test_index_agrees_with_a_dictionary_when_digests_collide():
+    """The first words have few values, so probe sequences are long and wrap around."""
+    generator, index, held, counts, expected_ids = random.Random(0), PageIndex(), [], Counter(), {}
+    for _ in range(300):
+        if held and generator.random() < 0.45:
+            digests, ids = held.pop(generator.randrange(len(held)))
+            index.release(ids)
+            index.collect_garbage()
+            counts -= Counter(digests)
+            expected_ids = {key: value for key, value in expected_ids.items() if counts[key]}
+        else:
+            digests = [(generator.randrange(-40, 40), generator.randrange(50)) for _ in range(200)]
+            held.append((digests, ids := index.add_references(np.array(digests))))
+            counts.update(digests)
+            assert [*map(expected_ids.setdefault, digests, ids)] == ids.tolist()
+            assert len(set(expected_ids.values())) == len(expected_ids)
+
+
+def test_checkpoints_and_ranks_share_pages_until_the_last_release(tmp_path):
+    cache = create_context(tmp_path).cache
+
+    async def run():
+        first = await capture_pages(cache, ("a", 0), create_state(1), create_state(2))
+        assert count_used_slots(cache) == STATIC_COUNT + 2 * CHANGED_COUNT
+        second = await capture_pages(cache, ("b", 0), create_state(1), create_state(3))
+        assert (first.pages.changed_count, second.pages.changed_count) == (None, CHANGED_COUNT)
+        assert count_used_slots(cache) == STATIC_COUNT + 3 * CHANGED_COUNT
+        cache.release(first.key)
+        assert count_used_slots(cache) == STATIC_COUNT + 2 * CHANGED_COUNT
+        assert await read_pages(cache, second) == [create_state(1), create_state(3)]
+        cache.release(second.key)
+        assert count_used_slots(cache) == 0
+
+    asyncio.run(run())
+
+
+def test_abandoned_capture_returns_its_slots_and_its_base(tmp_path):
+    cache = create_context(tmp_path).cache
+
+    async def run():
+        base = await capture_pages(cache, ("a", 0), create_state(1))
+        _, staging = await stage_pages(cache, ("b", 0), create_state(2))
+        cache.release(base.key)
+        assert await cache.verify(staging.base)
+        staging.close()
+        assert count_used_slots(cache) == 0
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("budget_pages", [1200, 2400])
+def test_captures_stay_in_a_memory_that_holds_the_changed_pages(tmp_path, budget_pages):
+    cache = create_context(tmp_path, budget_pages * PAGE_BYTES).cache
+    cache.local_groups = {0}
+
+    async def run():
+        for step in range(1, 6):
+            bundle = await capture_pages(cache, (str(step), 0), create_state(step))
+            changed_ids = bundle.pages.ids[0].reshape(-1, 100)[1::2].ravel()
+            assert step == 1 or cache.page_store.index.get_locations(changed_ids).max() < DISK_SLOT
+            cache.release((str(step - 1), 0))
+            await prepare_capture(cache)
+            assert await read_pages(cache, bundle) == [create_state(step)]
+            assert cache.pool.memory_bytes <= budget_pages * PAGE_BYTES
+
+    asyncio.run(run())
+
+
+def test_reader_keeps_the_slots_that_a_shrinking_cache_has_vacated(tmp_path):
+    cache = create_context(tmp_path).cache
+
+    async def run():
+        bundle = await capture_pages(cache, ("a", 0), create_state(1))
+        cache.pool.memory_budget_bytes = 0
+        async with cache.open_pages(bundle) as (_, memory_descriptor):
+            await shrink_cache(cache)
+            await capture_pages(cache, ("a", 1), create_state(2))
+            assert os.pread(memory_descriptor, 2000 * PAGE_BYTES, 0) == create_state(1)
+        await shrink_cache(cache)
+        assert cache.pool.memory_bytes == os.fstat(memory_descriptor).st_size == 0
+        assert await read_pages(cache, cache.bundles[bundle.key]) == [create_state(1)]
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("budget_bytes", [0, 1 << 30])
+def test_damaged_page_ends_the_bundles_that_share_it_but_no_later_one(tmp_path, budget_bytes):
+    context = create_context(tmp_path, budget_bytes)
+    cache = context.cache
+
+    async def run():
+        other = await capture_pages(cache, ("a", 1), create_pages([5]))
+        base = await capture_pages(cache, ("a", 0), create_state(1))
+        running_capture = await stage_pages(cache, ("b", 0), create_state(2))
+        context.events.clear()
+        damage_page(cache, base, 0)
+        assert not await cache.verify(base)
+        await add_bundle(cache, ("b", 0), *running_capture)
+        assert context.events == [events.BundleCorrupt(key) for key in (("a", 0), ("b", 0))]
+        later = await capture_pages(cache, ("c", 0), create_state(3))
+        assert await read_pages(cache, later) == [create_state(3)]
+        assert await cache.verify(other)
+
+    asyncio.run(run())
+
+
+def test_truncated_memory_file_ends_the_node(tmp_path):
+    cache = create_context(tmp_path).cache
+
+    async def run():
+        await capture_pages(cache, ("a", 0), create_state(1))
+        os.ftruncate(cache.page_store.descriptors[0], PAGE_BYTES)
+        with pytest.raises(CacheTruncatedError):
+            cache.pin(("a", 0))
+
+    asyncio.run(run())
