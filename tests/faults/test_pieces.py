@@ -13,6 +13,7 @@ from tideover.protocol import history
 from tideover.store.commit_log import CommitLog
 
 DAMAGE_OFFSET = 100_000
+PAGES, PIECES = "memfd:tideover-pages", "memfd:tideover-piece"
 ONE_CHECKPOINT = ("--checkpoint-interval=5m", "--store-interval=1h")
 
 
@@ -22,8 +23,15 @@ def corrupt_file(path):
         file.write(b"corrupt!")
 
 
+def corrupt_each_page(path):
+    with open(path, "r+b") as file:
+        for offset in range(0, path.stat().st_size, 4096):
+            file.seek(offset)
+            file.write(b"corrupt!")
+
+
 def truncate_file(path):
-    os.truncate(path, DAMAGE_OFFSET)
+    os.truncate(path, min(DAMAGE_OFFSET, path.stat().st_size // 2))
 
 
 def negate_size_in_index(path):
@@ -31,7 +39,7 @@ def negate_size_in_index(path):
     path.write_text(json.dumps([{**entry, "byte_count": -entry["byte_count"]}, *others]))
 
 
-def list_buffers(pid, name="memfd:tideover-piece"):
+def list_buffers(pid, name="memfd:tideover-p"):
     """Return the path and the size of each open file of the agent whose name contains `name`."""
     buffers = {}
     for path in Path(f"/proc/{pid}/fd").iterdir():
@@ -42,9 +50,9 @@ def list_buffers(pid, name="memfd:tideover-piece"):
     return list(buffers.values())
 
 
-def damage_cache(node, damage):
-    paths = [path for path, size in list_buffers(node.pid) if size > Workload.state_bytes]
-    assert len(paths) >= 2
+def damage_cache(node, name, damage):
+    paths = [path for path, _ in list_buffers(node.pid, name)]
+    assert len(paths) >= (1 if name == PAGES else 2)
     for path in paths:
         damage(path)
 
@@ -52,8 +60,9 @@ def damage_cache(node, damage):
 @pytest.mark.parametrize(
     ("name", "damage"),
     [
-        ("2-0.piece", corrupt_file),
-        ("2-0.piece", truncate_file),
+        ("2-0.pages", corrupt_file),
+        ("2-0.pages", truncate_file),
+        ("2-0.piece", corrupt_each_page),
         ("index/2.json", negate_size_in_index),
     ],
 )
@@ -72,12 +81,13 @@ def test_damaged_store_piece_falls_back_to_the_older_commit(job, name, damage):
     assert job.read_events(history.RecoveryFinished)[-1].step == older.step
 
 
-@pytest.mark.parametrize("damage", [corrupt_file, truncate_file])
-def test_damaged_cache_is_replaced_by_the_other_copy(job, damage):
+@pytest.mark.parametrize("name", [PAGES, PIECES])
+@pytest.mark.parametrize("damage", [corrupt_each_page, truncate_file])
+def test_damaged_cache_is_replaced_by_the_other_copy(job, name, damage):
     job.start_workload(*ONE_CHECKPOINT, LONG_TIMEOUT)
     status = job.wait_for_status(lambda status: status.step > status.committed_step > 0)
     damaged, *others = (node for node in status.nodes if node.ranks)
-    damage_cache(damaged, damage)
+    damage_cache(damaged, name, damage)
     unrelated = next(node for node in others if node.id not in damaged.replica_nodes)
     os.killpg(unrelated.pid, signal.SIGKILL)
     recovery = job.wait_for_events(history.RecoveryFinished, 2)[1]
@@ -90,7 +100,7 @@ def test_commit_whose_last_copy_is_corrupt_is_revoked(job):
     job.start_workload(*ONE_CHECKPOINT, "--failure-timeout=2s")
     status = job.wait_for_status(lambda status: status.step > status.committed_step > 0)
     damaged = next(node for node in status.nodes if node.ranks)
-    damage_cache(damaged, corrupt_file)
+    damage_cache(damaged, PAGES, corrupt_each_page)
     partner = next(node for node in status.nodes if node.id in damaged.replica_nodes)
     os.killpg(partner.pid, signal.SIGKILL)
     job.wait_for_events(history.RecoveryFinished, 2)
@@ -136,6 +146,7 @@ def test_buffers_are_reused_across_checkpoints(job):
     job.start_workload("--checkpoint-interval=10ms", "--store-interval=200ms", LONG_TIMEOUT)
     job.wait_for_events(history.RecordAppended, 40, lambda entry: entry.level == "memory")
     for node in job.wait_for_commit().nodes:
-        sizes = [size for _, size in list_buffers(node.pid) if size > job.workload.state_bytes]
-        assert len(sizes) <= 2 * 3 + 2, "two more can wait for a transfer's end"
+        bundle_bytes = max(CommitLog(job.store).read_tail().commits[0].group_bytes)
+        sizes = [size for _, size in list_buffers(node.pid)]
+        assert sum(sizes) <= (2 * 3 + 2) * bundle_bytes, "two more can wait for a transfer's end"
     job.verify()

@@ -1,5 +1,6 @@
 """Stops the ranks of a group at a step boundary, for a cut or for a pause, and releases them."""
 
+import errno
 import math
 import os
 import time
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 
 from tideover.errors import RetryError
 from tideover.image.capture import Capture
+from tideover.image.page_writing import BaseDigests
 from tideover.mpi.service import MpiService
 from tideover.protocol.messages import Position
 from tideover.supervisor import messages
@@ -19,6 +21,7 @@ from tideover.supervisor.words import StepWords
 # An MPI call may copy a large buffer, or a process may be stopped.
 PARK_TIMEOUT_SECONDS = 5.0
 PAUSE_RETRY_SECONDS = 0.05
+_STORAGE_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.ENOMEM, errno.EIO, errno.EROFS)
 
 
 class GroupCut:
@@ -45,6 +48,7 @@ class GroupCut:
         self._position: Position | None = None
         self._capture: Capture | None = None
         self._writer: GroupWriter | None = None
+        self._bases: list[BaseDigests] = []
 
     @property
     def is_parking(self) -> bool:
@@ -124,18 +128,31 @@ class GroupCut:
         is_at_boundary = self._position.boundary_words is not None
         self._writer = self._trees.create_writer(self._capture, is_at_boundary=is_at_boundary)
         references = self._capture.file_references if self._capture else ()
-        return messages.PiecesMeasured(self._writer.byte_bounds, tuple(references))
+        return messages.PiecesMeasured(
+            self._writer.byte_bounds, self._writer.slot_bound, tuple(references)
+        )
+
+    def set_base(self, descriptors: Sequence[int], digest_counts: Sequence[int]) -> None:
+        """Keep `descriptors` for the next `write_pieces`."""
+        pairs = zip(descriptors, digest_counts, strict=True)
+        self._bases = [BaseDigests(descriptor, 0, count) for descriptor, count in pairs]
 
     def write_pieces(
         self, request: messages.WritePieces, descriptors: Sequence[int]
     ) -> messages.PiecesWritten:
-        """Fill the buffers `descriptors`, and close them."""
+        """Fill the buffers and the slots of `descriptors`, and close them."""
         assert self._writer is not None
-        arguments = (self._settings, request.checkpoint_id, request.step, descriptors)
-        byte_counts = self._writer.write_pieces(*arguments)
+        bases, self._bases = self._bases, []
+        try:
+            byte_counts = self._writer.write_pieces(self._settings, request, descriptors, bases)
+        except OSError as error:
+            if error.errno not in _STORAGE_ERRORS:
+                raise
+            return messages.PiecesWritten((), error.strerror)
+        finally:
+            for descriptor in (*descriptors, *(base.descriptor for base in bases)):
+                os.close(descriptor)
         self._cut_id = self._capture = self._writer = None
-        for descriptor in descriptors:
-            os.close(descriptor)
         return messages.PiecesWritten(byte_counts)
 
     def _pause_ranks(self) -> None:

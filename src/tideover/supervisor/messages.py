@@ -120,8 +120,17 @@ class MeasurePieces(Message, frozen=True):
     """All groups are frozen and drained. Answered by `PiecesMeasured`."""
 
 
+class SupplyBase(Message, frozen=True):
+    """Descriptors: each rank's piece of a bundle whose pages the next `WritePieces` need not copy.
+
+    Each piece starts with as many digests as `digest_counts` says.
+    """
+
+    digest_counts: tuple[int, ...]
+
+
 class WritePieces(Message, frozen=True):
-    """Descriptors: a buffer for each rank. Answered by `PiecesWritten`."""
+    """Descriptors: a buffer for each rank, then the `FreeSlots`. Answered by `PiecesWritten`."""
 
     checkpoint_id: str
     step: int
@@ -181,16 +190,18 @@ class LinksPaused(Message, frozen=True):
 
 
 class PiecesMeasured(Message, frozen=True):
-    """`byte_bounds` has a sufficient buffer size for each rank."""
+    """`byte_bounds` has a sufficient buffer size for each rank. `slot_bound` is for all pages."""
 
     byte_bounds: tuple[int, ...]
+    slot_bound: int
     file_references: tuple[FileReference, ...]
 
 
 class PiecesWritten(Message, frozen=True):
-    """The size of each rank's piece."""
+    """The size of each rank's piece. After an `error` of the page store, it can be asked again."""
 
     byte_counts: tuple[int, ...]
+    error: str | None = None
 
 
 class ConnectionRequest(Message, frozen=True):
@@ -269,6 +280,7 @@ ToSupervisor = (
     | StartShadow
     | AddLogConnection
     | MeasurePieces
+    | SupplyBase
     | WritePieces
     | SupplyStdin
     | EndRanks

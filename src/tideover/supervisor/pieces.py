@@ -4,6 +4,7 @@ Each has the section "pages" of its rank's process tree. The first also has the 
 "mpi" and "group", which describe the whole group.
 """
 
+import itertools
 import mmap
 from collections.abc import Sequence
 
@@ -12,9 +13,10 @@ import msgspec
 from tideover.checkpoint.piece import PieceLabel, PieceReader, PieceWriter, compute_piece_bound
 from tideover.errors import CorruptDataError
 from tideover.image.capture import Capture
-from tideover.image.stored_sections import compute_stored_bounds, write_stored_sections
+from tideover.image.page_writing import BaseDigests, FreeSlots, SectionTarget, compute_section_bound
+from tideover.paging.slots import MAX_EXTENT_PAGES
+from tideover.supervisor.messages import GroupSettings, WritePieces
 from tideover.paging.page_files import PageFiles
-from tideover.supervisor.messages import GroupSettings
 from tideover.supervisor.streams import LinePosition
 
 
@@ -42,21 +44,33 @@ class GroupWriter:
     def __init__(self, state: GroupState, capture: Capture | None, mpi_state: bytes) -> None:
         self._capture = capture
         self._sections = {"group": msgspec.msgpack.encode(state), "mpi": mpi_state}
-        first, *others = compute_stored_bounds(capture) if capture else [0] * len(state.steps)
+        page_counts = capture.page_counts if capture else [0] * len(state.steps)
+        first, *others = map(compute_section_bound, page_counts)
+        self.slot_bound = (
+            sum(page_counts) + MAX_EXTENT_PAGES * sum(capture.writer_counts) if capture else 0
+        )
         image_bytes = capture.metadata_byte_bound if capture else 0
         first_bound = compute_piece_bound(first, image_bytes, *map(len, self._sections.values()))
         self.byte_bounds = (first_bound, *map(compute_piece_bound, others))
 
     def write_pieces(
-        self, settings: GroupSettings, checkpoint_id: str, step: int, descriptors: Sequence[int]
+        self,
+        settings: GroupSettings,
+        request: WritePieces,
+        descriptors: Sequence[int],
+        bases: Sequence[BaseDigests],
     ) -> tuple[int, ...]:
-        """Fill the buffers `descriptors`. Return the pieces' sizes."""
+        """Fill the buffers and the slots of the request's `descriptors`. Return the pieces' sizes."""
+        count = len(self.byte_bounds)
         writers = [
-            PieceWriter(buffer, _create_label(settings, checkpoint_id, index), step)
-            for index, buffer in enumerate(_map_buffers(descriptors, self.byte_bounds))
+            PieceWriter(buffer, _create_label(settings, request.checkpoint_id, index), request.step)
+            for index, buffer in enumerate(_map_buffers(descriptors[:count], self.byte_bounds))
         ]
         if self._capture:
-            byte_counts = write_stored_sections(self._capture, descriptors)
+            slots = FreeSlots(*descriptors[count:])
+            pairs = itertools.zip_longest(descriptors[:count], bases)
+            targets = [SectionTarget(descriptor, slots, base) for descriptor, base in pairs]
+            byte_counts = self._capture.write_pages(targets)
             for writer, byte_count in zip(writers, byte_counts, strict=True):
                 writer.end_section("pages", byte_count)
             writers[0].add_section("image", self._capture.encode())

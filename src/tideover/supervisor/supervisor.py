@@ -169,6 +169,8 @@ class Supervisor:
                 self._mpi.add_log_connection(message.rank, descriptors[0])
             case messages.MeasurePieces():
                 self._send(self._cut.measure_pieces())
+            case messages.SupplyBase():
+                self._cut.set_base(descriptors, message.digest_counts)
             case messages.WritePieces():
                 self._send(self._cut.write_pieces(message, descriptors))
             case messages.SupplyStdin():

@@ -5,7 +5,9 @@ import contextlib
 import itertools
 
 from tideover.agent.cache.buffers import Buffer, CacheError
+from tideover.agent.cache.bundle_pages import get_page_digests
 from tideover.agent.cache.bundles import Bundle
+from tideover.agent.cache.staging import Staging
 from tideover.agent.context import NodeContext
 from tideover.agent.files.service import FileService
 from tideover.agent.sandboxes.incarnation import Incarnation
@@ -35,6 +37,7 @@ class Capture:
         self._rank_count = context.settings.parameters.group_size
         self._buffers: dict[int, Buffer] = {}
         self._byte_counts: dict[int, int] = {}
+        self._staging: Staging | None = None
         self._is_cancelled = False
 
     def cancel(self) -> None:
@@ -51,12 +54,15 @@ class Capture:
                 await task
             for buffer in self._buffers.values():
                 self._context.cache.pool.release(buffer)
+            if self._staging:
+                self._staging.close()
             raise
         indices = sorted(self._buffers)
         return Bundle(
             (self._request.checkpoint_id, self._group),
             [self._buffers[index] for index in indices],
             [self._byte_counts[index] for index in indices],
+            self._staging,
         )
 
     async def _write_pieces(self) -> None:
@@ -70,20 +76,40 @@ class Capture:
         else:
             sizes = await self._incarnation.call(messages.MeasurePieces(), messages.PiecesMeasured)
             writers = [
-                self._write_images(sizes.byte_bounds),
+                self._write_images(sizes),
                 self._write_files(sizes.file_references),
             ]
         await gather_all(writers)
 
-    async def _write_images(self, byte_bounds: tuple[int, ...]) -> None:
-        await gather_all(itertools.starmap(self._acquire_buffer, enumerate(byte_bounds)))
-        if self._is_cancelled:
-            return
-        descriptors = [self._buffers[index].descriptor for index in range(len(byte_bounds))]
+    async def _write_images(self, sizes: messages.PiecesMeasured) -> None:
+        context, rank_count = self._context, len(sizes.byte_bounds)
+        await gather_all(itertools.starmap(self._acquire_buffer, enumerate(sizes.byte_bounds)))
         request = messages.WritePieces(self._request.checkpoint_id, self._request.step)
-        reply = await self._incarnation.call(request, messages.PiecesWritten, descriptors)
+        buffers = [self._buffers[index].descriptor for index in range(rank_count)]
+        while True:
+            self._staging = staging = await context.cache.open_staging(
+                self._group, sizes.slot_bound
+            )
+            if self._is_cancelled:
+                return
+            if staging.base:
+                self._supply_base(staging.base, rank_count)
+            descriptors = [*buffers, *staging.descriptors]
+            reply = await self._incarnation.call(request, messages.PiecesWritten, descriptors)
+            if reply.error is None or self._is_cancelled:
+                break
+            staging.close()
+            await self._wait_for_room(f"{reply.error}; see --cache-memory and --cache-directory")
         self._byte_counts.update(enumerate(reply.byte_counts))
-        await gather_all(map(self._write_empty_piece, range(len(byte_bounds), self._rank_count)))
+        await gather_all(map(self._write_empty_piece, range(rank_count, self._rank_count)))
+
+    def _supply_base(self, base: Bundle, rank_count: int) -> None:
+        """A piece starts with its page section, and that with the digests if it holds no page."""
+        digest_counts = tuple(
+            len(get_page_digests(base.get_view(index))) for index in range(rank_count)
+        )
+        descriptors = [buffer.descriptor for buffer in base.buffers[:rank_count]]
+        self._incarnation.send(messages.SupplyBase(digest_counts), descriptors)
 
     async def _write_empty_piece(self, index: int) -> None:
         await self._acquire_buffer(index, compute_piece_bound())
@@ -110,7 +136,10 @@ class Capture:
             except CacheError as error:
                 if self._is_cancelled:
                     raise
-                key = (self._request.checkpoint_id, self._group)
-                context.submit(events.AllocationFailed(key, str(error)))
-                await asyncio.sleep(context.settings.parameters.heartbeat_seconds)
+                await self._wait_for_room(str(error))
         self._buffers[index] = buffer
+
+    async def _wait_for_room(self, reason: str) -> None:
+        key = (self._request.checkpoint_id, self._group)
+        self._context.submit(events.AllocationFailed(key, reason))
+        await asyncio.sleep(self._context.settings.parameters.heartbeat_seconds)
