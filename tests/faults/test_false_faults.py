@@ -34,7 +34,9 @@ def test_corrupt_download_of_a_piece_revokes_no_commit(job):
 
     def handle_request(request):
         response = server.send_request(request)
-        is_piece = request.method == "GET" and request.key.endswith(".piece") and response.body
+        is_piece = (
+            request.method == "GET" and request.key.endswith((".piece", ".pages")) and response.body
+        )
         if is_armed and is_piece and request.key not in corrupted_keys:
             corrupted_keys.add(request.key)
             response.body = bytes([response.body[0] ^ 1]) + response.body[1:]

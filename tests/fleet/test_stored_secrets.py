@@ -27,4 +27,4 @@ def test_only_an_image_holds_a_variable_that_is_no_option(job):
     assert "TIDEOVER_SPARES=0" in job.read_status().resume_command
     for name, data in read_files(job.store_location).items():
         assert b"secret-value" not in data, name
-        assert b"private-value" not in data or name.endswith(".piece"), name
+        assert b"private-value" not in data or name.endswith((".piece", ".pages")), name

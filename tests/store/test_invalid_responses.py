@@ -57,7 +57,7 @@ def test_store_checkpoint_survives_empty_multipart_response(job, s3, has_fault):
     job.write_program(setup='state["field"] = np.arange(1_200_000.0)', step=WAIT_FOR_GATE)
     expected = job.run_reference()
     requests = s3.intercept_once(
-        lambda request: is_multipart_completion(request) and request.key.endswith(".piece"),
+        lambda request: is_multipart_completion(request) and request.key.endswith(".pages"),
         lambda request: create_failed_completion(has_fault),
     )
     options = (*NO_SPARES, "--store-interval", "1h")

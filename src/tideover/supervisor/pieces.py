@@ -14,9 +14,9 @@ from tideover.checkpoint.piece import PieceLabel, PieceReader, PieceWriter, comp
 from tideover.errors import CorruptDataError
 from tideover.image.capture import Capture
 from tideover.image.page_writing import BaseDigests, FreeSlots, SectionTarget, compute_section_bound
+from tideover.paging.page_files import PageFiles
 from tideover.paging.slots import MAX_EXTENT_PAGES
 from tideover.supervisor.messages import GroupSettings, WritePieces
-from tideover.paging.page_files import PageFiles
 from tideover.supervisor.streams import LinePosition
 
 
@@ -60,7 +60,7 @@ class GroupWriter:
         descriptors: Sequence[int],
         bases: Sequence[BaseDigests],
     ) -> tuple[int, ...]:
-        """Fill the buffers and the slots of the request's `descriptors`. Return the pieces' sizes."""
+        """Fill the buffers and the slots of `descriptors`. Return the pieces' sizes."""
         count = len(self.byte_bounds)
         writers = [
             PieceWriter(buffer, _create_label(settings, request.checkpoint_id, index), request.step)
