@@ -60,6 +60,25 @@ class Secret(CloudFormationModel):
         return cls()
 
 
+class PlacementGroup(CloudFormationModel):
+    """Likewise. It is only a name."""
+
+    __module__ = "moto.ec2.models"
+    physical_resource_id = "cluster"
+
+    @staticmethod
+    def cloudformation_name_type():
+        return ""
+
+    @staticmethod
+    def cloudformation_type():
+        return "AWS::EC2::PlacementGroup"
+
+    @classmethod
+    def create_from_cloudformation_json(cls, *_, **__):
+        return cls()
+
+
 class Machine:
     """One instance. Its service runs as systemd would run it, with all paths below `root`."""
 
@@ -68,6 +87,7 @@ class Machine:
         self.metadata = MetadataServer(zone=instance["AvailabilityZone"])
         self.metadata.instance_id = instance["InstanceId"]
         self.metadata.instance_type = instance["InstanceType"]
+        self.metadata.life_cycle = instance["LifeCycle"]
         self.metadata.credential_seconds = credential_seconds
         threading.Thread(target=self.metadata.serve_forever, args=[0.05], daemon=True).start()
         stub_directory = root / "usr/local/bin"
@@ -81,6 +101,7 @@ class Machine:
             "PATH": f"{stub_directory}:{Path(sys.executable).parent}:{os.environ['PATH']}",
             "AWS_ENDPOINT_URL": endpoint,
             METADATA_VARIABLE: self.metadata.url,
+            "ON_DEMAND_CHECK_SECONDS": "10",
         }
         subprocess.run(["bash", "-c", user_data], env=self._environment, cwd=root, check=True)
         self._environment = read_settings(root / "etc/tideover.env") | self._environment
@@ -129,7 +150,7 @@ class Account:
         self._lock = threading.Lock()  # moto's conditional writes are not atomic by themselves.
         self._machines = {}
         self._message_ids = set()
-        self._throttled_share = 0.0
+        self._throttled_share, self._has_spot_capacity = 0.0, True
         server = make_server("127.0.0.1", port, self._serve_request, threaded=True)
         threading.Thread(target=server.serve_forever, daemon=True).start()
         self.url = f"http://127.0.0.1:{server.server_port}"
@@ -157,8 +178,11 @@ class Account:
         if request.path == "/mock/throttle":
             self._throttled_share = request.args.get("share", 0.0, type=float)
             return Response(f"S3 refuses {self._throttled_share:.0%} of the requests\n")
+        if request.path == "/mock/capacity":
+            self._has_spot_capacity = request.args.get("spot") != "0"
+            return Response(f"Spot machines {'start' if self._has_spot_capacity else 'wait'}\n")
         if request.path != "/mock/reclaim":
-            return Response("use /mock/reclaim?seconds=S&count=N or /mock/throttle?share=X\n", 400)
+            return Response("use /mock/reclaim, /mock/throttle or /mock/capacity\n", 400)
         machines = [item for item in self._machines.values() if item.metadata.deadline is None]
         machines = machines[: request.args.get("count", 1, type=int)]
         for machine in machines:
@@ -176,7 +200,8 @@ class Account:
             print(f"{instance_id} has ended", flush=True)
         for instance_id, (group, instance) in instances.items():
             if (machine := self._machines.get(instance_id)) is None:
-                self._machines[instance_id] = self._start_machine(group, instance)
+                if self._has_spot_capacity or is_on_demand(group):
+                    self._machines[instance_id] = self._start_machine(group, instance)
             elif (machine.metadata.deadline or float("inf")) <= time.time():
                 self._autoscaling.terminate_instance_in_auto_scaling_group(
                     InstanceId=instance_id, ShouldDecrementDesiredCapacity=False
@@ -194,9 +219,10 @@ class Account:
             sys.exit(
                 "mock_aws.py runs only a stack with the parameter MetadataUrl=http://127.0.0.1"
             )
-        instance = instance | random.choice(policy["Overrides"])
+        life_cycle = "on-demand" if is_on_demand(group) else "spot"
+        instance = instance | random.choice(policy["Overrides"]) | {"LifeCycle": life_cycle}
         root = self._directory / instance["InstanceId"]
-        print(f"{instance['InstanceId']} starts in {root}", flush=True)
+        print(f"{instance['InstanceId']} starts in {root} ({life_cycle})", flush=True)
         return Machine(instance, user_data, root, self.url, self._credential_seconds)
 
     def print_messages(self):
@@ -210,6 +236,11 @@ class Account:
     def close(self):
         for machine in self._machines.values():
             machine.power_off()
+
+
+def is_on_demand(group):
+    distribution = group["MixedInstancesPolicy"]["InstancesDistribution"]
+    return int(distribution.get("OnDemandPercentageAboveBaseCapacity", 0)) == 100
 
 
 def is_upload_missing(request):

@@ -31,6 +31,7 @@ class MetadataServer(ThreadingHTTPServer):
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.zone = zone
         self.instance_id, self.instance_type = "i-0123456789abcdef0", "large"
+        self.life_cycle = "spot"
         self.credential_seconds = 21600.0
         self.session_token = secrets.token_hex()
         self.deadline: float | None = None
@@ -55,6 +56,7 @@ class MetadataServer(ThreadingHTTPServer):
             "/latest/meta-data/iam/security-credentials/role": json.dumps(credentials),
             "/latest/meta-data/placement/availability-zone": self.zone,
             "/latest/meta-data/instance-type": self.instance_type,
+            "/latest/meta-data/instance-life-cycle": self.life_cycle,
             "/computeMetadata/v1/instance/zone": f"projects/1/zones/{self.zone}",
             "/computeMetadata/v1/instance/machine-type": "projects/1/machineTypes/large",
             "/computeMetadata/v1/instance/preempted": "FALSE" if deadline is None else "TRUE",

@@ -11,18 +11,28 @@ Parameters:
   InstanceTypes:
     Type: String
     AllowedPattern: "[a-z0-9.-]+(,[a-z0-9.-]+){3}"
-    Default: m6i.24xlarge,m6id.24xlarge,m6in.24xlarge,m6idn.24xlarge
+    Default: c6id.24xlarge,m6id.24xlarge,m6idn.24xlarge,r6id.24xlarge
     Description: Four different types that the zone offers, all with the same CPU. Each is a capacity pool.
   MaxMachineCount:
     Type: Number
     Default: 65
     MinValue: 1
     Description: The limit of the group's size, for nodes and spares.
+  MaxOnDemandCount:
+    Type: Number
+    Default: 8
+    MinValue: 0
+    Description: The limit of the On-Demand machines that stand in while Spot capacity is missing.
+  Placement:
+    Type: String
+    Default: cluster
+    AllowedValues: [cluster, any]
+    Description: A cluster placement group has a lower latency, and less Spot capacity.
   DiskSize:
     Type: Number
     Default: 100
     MinValue: 20
-    Description: GiB on each machine, for the software, inputs, output and the cache beyond its memory.
+    Description: GiB on each machine, for the software and the inputs. Without local NVMe also for output and checkpoints.
   Email:
     Type: String
     Default: ""
@@ -35,6 +45,7 @@ Parameters:
 
 Conditions:
   HasEmail: !Not [!Equals [!Ref Email, ""]]
+  IsClustered: !Equals [!Ref Placement, cluster]
 
 Resources:
   # job/ is copied to each machine, store/ is the store, and machines/ gets each machine's log.
@@ -151,7 +162,12 @@ Resources:
                 Action:
                   - autoscaling:SetDesiredCapacity
                   - autoscaling:TerminateInstanceInAutoScalingGroup
-                Resource: !Sub arn:${AWS::Partition}:autoscaling:${AWS::Region}:${AWS::AccountId}:autoScalingGroup:*:autoScalingGroupName/${AWS::StackName}
+                Resource:
+                  - !Sub arn:${AWS::Partition}:autoscaling:${AWS::Region}:${AWS::AccountId}:autoScalingGroup:*:autoScalingGroupName/${AWS::StackName}
+                  - !Sub arn:${AWS::Partition}:autoscaling:${AWS::Region}:${AWS::AccountId}:autoScalingGroup:*:autoScalingGroupName/${AWS::StackName}-on-demand
+              - Effect: Allow # This action cannot name a resource.
+                Action: autoscaling:DescribeAutoScalingGroups
+                Resource: "*"
               - Effect: Allow # For a shell through Session Manager.
                 Action:
                   - ssm:UpdateInstanceInformation
@@ -197,6 +213,8 @@ Resources:
             STACK=${AWS::StackName}
             BUCKET=${Bucket}
             TOPIC=${Topic}
+            MAX_ON_DEMAND_COUNT=${MaxOnDemandCount}
+            ON_DEMAND_CHECK_SECONDS=300
             END
 
             cat >"$ROOT"/etc/systemd/system/tideover.service <<'END'
@@ -208,8 +226,9 @@ Resources:
             User=tideover
             StateDirectory=tideover
             EnvironmentFile=/etc/tideover.env
-            ExecStartPre=-+/usr/bin/dnf install --assumeyes python3.11
+            ExecStartPre=-+/usr/bin/dnf install --assumeyes python3.11 mdadm
             ExecStartPre=-+/usr/sbin/modprobe fuse
+            ExecStartPre=-+/usr/local/bin/tideover-machine mount-disks
             ExecStart=/usr/local/bin/tideover-machine serve
             TimeoutStartSec=600
             Restart=on-failure
@@ -250,6 +269,38 @@ Resources:
             }
             publish_message() {
                 aws sns publish --topic-arn "$TOPIC" --subject "$STACK: $1" --message "$STACK: $2" >/dev/null
+            }
+            # Runs as root at each start. The agent needs nothing that an earlier one has left there.
+            mount_disks() {
+                local devices
+                mapfile -t devices < <(realpath -qe "$ROOT"/dev/disk/by-id/nvme-Amazon_EC2_NVMe_Instance_Storage_* | sort -u)
+                if [ ${!#devices[@]} = 0 ] || mountpoint -q "$home/work"; then return; fi
+                mdadm --stop "$ROOT"/dev/md/*tideover* 2>/dev/null # After a reboot it is assembled already.
+                mdadm --create /dev/md/tideover --run --force --level 0 --raid-devices ${!#devices[@]} "${!devices[@]}" &&
+                    mkfs.xfs -qfK /dev/md/tideover && mkdir -p "$home/work" &&
+                    mount -o noatime /dev/md/tideover "$home/work" && chown tideover: "$home/work"
+            }
+            add_on_demand_machines() {
+                local count
+                count=$(aws autoscaling describe-auto-scaling-groups --auto-scaling-group-names "$STACK-on-demand" \
+                    --query 'AutoScalingGroups[0].DesiredCapacity' --output text) || return
+                count=$((count + $1 < MAX_ON_DEMAND_COUNT ? count + $1 : MAX_ON_DEMAND_COUNT))
+                aws autoscaling set-desired-capacity --auto-scaling-group-name "$STACK-on-demand" --desired-capacity $count
+            }
+            # A draining node keeps its ranks until the job has enough other nodes.
+            yield_to_spot_machines() {
+                while sleep "$ON_DEMAND_CHECK_SECONDS"; do
+                    case $(cd job && tideover status --json | grep '^  "state"') in
+                    *paused* | *starting*) add_on_demand_machines 1 ;;
+                    *running*) (cd job && tideover drain --timeout 1s "$instance_id") 2>/dev/null ;;
+                    esac
+                done
+            }
+            notify() {
+                if [[ $TIDEOVER_EVENT = waiting && $TIDEOVER_EVENT_MESSAGE =~ has\ ([0-9]+)\ of\ ([0-9]+)\ nodes ]]; then
+                    add_on_demand_machines $((BASH_REMATCH[2] - BASH_REMATCH[1]))
+                fi
+                publish_message "$TIDEOVER_EVENT" "$TIDEOVER_EVENT_MESSAGE"
             }
             stage_job() {
                 (umask 077 && aws secretsmanager get-secret-value --secret-id "$STACK-token" \
@@ -293,18 +344,22 @@ Resources:
             }
             serve() {
                 cd "$home" || exit
-                instance_id=$(retry read_metadata instance-id) && address=$(retry read_metadata local-ipv4) || exit
+                instance_id=$(retry read_metadata instance-id) && address=$(retry read_metadata local-ipv4) &&
+                    life_cycle=$(retry read_metadata instance-life-cycle) || exit
                 export TIDEOVER_NODE_ID=$instance_id TIDEOVER_LISTEN=$address:0 \
                     TIDEOVER_WORK_DIRECTORY=$home/work TIDEOVER_NOTICE_SOURCE=aws \
                     TIDEOVER_METADATA_URL=$AWS_EC2_METADATA_SERVICE_ENDPOINT \
                     TIDEOVER_NOTIFY_COMMAND="tideover-machine notify"
                 exit_code=1
                 if retry stage_job; then
+                    if [ "$life_cycle" = on-demand ]; then yield_to_spot_machines >/dev/null & fi
+                    watcher_pid=$!
                     # Exit code 1 is a failed job or a crashed agent. The next start tells them apart.
                     for _ in 1 2 3; do
                         run_agent
                         case $exit_code in 0 | 2 | 3 | 75) break ;; esac
                     done
+                    [ -z "$watcher_pid" ] || kill "$watcher_pid"
                 fi 2>>log
                 aws s3 cp --only-show-errors log "s3://$BUCKET/machines/$instance_id.log"
                 case $exit_code in
@@ -318,15 +373,22 @@ Resources:
                 esac
                 # After a failure here, systemd starts the service again.
                 if [ -n "$has_ended" ]; then
-                    retry aws autoscaling set-desired-capacity --auto-scaling-group-name "$STACK" --desired-capacity 0
+                    # The machine's own group is the last, since that ends this script.
+                    groups=("$STACK-on-demand" "$STACK")
+                    [ "$life_cycle" = on-demand ] && groups=("$STACK" "$STACK-on-demand")
+                    for group in "${!groups[@]}"; do
+                        retry aws autoscaling set-desired-capacity --auto-scaling-group-name "$group" --desired-capacity 0 || exit
+                    done
                 else
-                    retry aws autoscaling terminate-instance-in-auto-scaling-group \
-                        --instance-id "$instance_id" --no-should-decrement-desired-capacity
+                    option=--no-should-decrement-desired-capacity
+                    [ "$life_cycle $exit_code" = "on-demand 75" ] && option=--should-decrement-desired-capacity
+                    retry aws autoscaling terminate-instance-in-auto-scaling-group --instance-id "$instance_id" $option
                 fi
             }
             case $1 in
             serve) serve ;;
-            notify) publish_message "$TIDEOVER_EVENT" "$TIDEOVER_EVENT_MESSAGE" ;;
+            notify) notify ;;
+            mount-disks) mount_disks ;;
             *) cd "$home/job" && exec tideover "$@" ;;
             esac
             END
@@ -334,7 +396,12 @@ Resources:
             chmod +x "$ROOT"/usr/local/bin/tideover-machine
             systemctl enable --now --no-block tideover.service
 
-  # The group starts empty. The template sets no desired capacity, so an update never resizes it.
+  PlacementGroup:
+    Type: AWS::EC2::PlacementGroup
+    Condition: IsClustered
+    Properties: {Strategy: cluster}
+
+  # The groups start empty. The template sets no desired capacity, so an update never resizes them.
   Group:
     Type: AWS::AutoScaling::AutoScalingGroup
     DependsOn: [DefaultRoute, SubnetRoutes, S3Endpoint, PeerIngress]
@@ -345,10 +412,34 @@ Resources:
       # With one zone there is no zone rebalancing. Both kinds end instances without a notice.
       VPCZoneIdentifier: [!Ref Subnet]
       CapacityRebalance: false
+      PlacementGroup: !If [IsClustered, !Ref PlacementGroup, !Ref AWS::NoValue]
       MixedInstancesPolicy:
         InstancesDistribution:
           OnDemandPercentageAboveBaseCapacity: 0
           SpotAllocationStrategy: price-capacity-optimized
+        LaunchTemplate:
+          LaunchTemplateSpecification:
+            LaunchTemplateId: !Ref LaunchTemplate
+            Version: !GetAtt LaunchTemplate.LatestVersionNumber
+          Overrides:
+            - InstanceType: !Select [0, !Split [",", !Ref InstanceTypes]]
+            - InstanceType: !Select [1, !Split [",", !Ref InstanceTypes]]
+            - InstanceType: !Select [2, !Split [",", !Ref InstanceTypes]]
+            - InstanceType: !Select [3, !Split [",", !Ref InstanceTypes]]
+
+  # It is outside the placement group, whose lack of capacity may be why it is needed.
+  OnDemandGroup:
+    Type: AWS::AutoScaling::AutoScalingGroup
+    DependsOn: [DefaultRoute, SubnetRoutes, S3Endpoint, PeerIngress]
+    Properties:
+      AutoScalingGroupName: !Sub ${AWS::StackName}-on-demand
+      MinSize: "0"
+      MaxSize: !Ref MaxOnDemandCount
+      VPCZoneIdentifier: [!Ref Subnet]
+      MixedInstancesPolicy:
+        InstancesDistribution:
+          OnDemandPercentageAboveBaseCapacity: 100
+          OnDemandAllocationStrategy: lowest-price
         LaunchTemplate:
           LaunchTemplateSpecification:
             LaunchTemplateId: !Ref LaunchTemplate

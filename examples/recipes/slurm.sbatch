@@ -1,5 +1,6 @@
 #!/bin/bash
-# Runs a job across as many allocations as it needs. The last node is a spare.
+# Runs a job across as many allocations as it needs. The last node is a spare. An allocation
+# that lacks nodes for --notify-delay yields to the next. If that is frequent, use slurm-node.sbatch.
 #
 #   export TIDEOVER_STORE=/shared/runs TIDEOVER_JOB=heat TIDEOVER_TOKEN_FILE=~/token
 #   sbatch --nodes 65 --time 24:00:00 slurm.sbatch --ranks-per-node 48 ./model in.nml
@@ -7,11 +8,13 @@
 # The compute nodes need Linux 5.14, user namespaces and /dev/fuse. `srun tideover doctor` tests a
 # partition, and prints what its administrator has to change.
 #
-# The arguments go to `tideover agent`. If the partition preempts, pass its GraceTime as --notice.
+# The arguments go to `tideover agent`, except a --notify-command: set TIDEOVER_NOTIFY_COMMAND.
+# If the partition preempts, pass its GraceTime as --notice.
 # The next allocation gets this one's name, nodes, time, partition, account and QOS; put other
 # options of sbatch below. End the job with `tideover stop`, or with `scancel --name NAME`: after
 # `scancel ID` the next allocation would resume it.
 #SBATCH --exclusive
+#SBATCH --mem=0
 #SBATCH --ntasks-per-node=1
 #SBATCH --no-kill
 #SBATCH --no-requeue
@@ -31,6 +34,11 @@ successor_id=$(sbatch --parsable --dependency "afterany:$SLURM_JOB_ID" \
 is_interrupted=false
 trap 'is_interrupted=true; tideover stop' USR1
 trap 'is_interrupted=true' TERM # At a preemption the agents get SIGTERM too, and need the grace time.
+
+# An allocation cannot grow, so its other nodes would idle until the time limit.
+export USER_NOTIFY_COMMAND=${USER_NOTIFY_COMMAND:-${TIDEOVER_NOTIFY_COMMAND:-true}}
+export TIDEOVER_NOTIFY_COMMAND='sh -c "[ $TIDEOVER_EVENT != waiting ] ||
+    scancel --batch --signal USR1 $SLURM_JOB_ID; eval \"$USER_NOTIFY_COMMAND\""'
 
 # Each allocation has its own run id, so it resumes the job that the previous one stopped.
 srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none \

@@ -1,7 +1,9 @@
 """The script that the AWS template installs on each machine, with a stub of `aws`."""
 
+import os
 import re
 import shutil
+import subprocess
 from pathlib import Path
 from textwrap import dedent
 
@@ -73,3 +75,24 @@ def test_aws_replacement_never_scales_running_job_to_zero(job, s3, age_seconds, 
     metadata_service.close()
     assert [not agent.has_exited() for agent in agents] == [is_running] * 2
     assert ("--desired-capacity 0" not in (root / "aws-calls").read_text()) == is_running
+
+
+@pytest.mark.parametrize("disk_count", [0, 2])
+def test_only_the_instance_store_is_formatted(tmp_path, disk_count):
+    """udev makes several links to one device."""
+    (link_directory := tmp_path / "dev/disk/by-id").mkdir(parents=True)
+    devices = [tmp_path / f"dev/nvme{index}n1" for index in range(disk_count + 1)]
+    for index, device in enumerate(devices):
+        device.touch()
+        model = "EC2_NVMe_Instance_Storage" if index else "Elastic_Block_Store"
+        for suffix in ("", "-ns-1"):
+            (link_directory / f"nvme-Amazon_{model}_AWS{index}{suffix}").symlink_to(device)
+    (stub_directory := tmp_path / "var/lib/tideover/venv/bin").mkdir(parents=True)
+    for name in ("mdadm", "mkfs.xfs", "mount", "chown"):
+        (stub_directory / name).write_text(f'#!/bin/sh\necho {name} "$@"\n')
+        (stub_directory / name).chmod(0o700)
+    environment = {"PATH": os.environ["PATH"], "ROOT": str(tmp_path), "STACK": "stack"}
+    command = ["bash", "-c", read_machine_script(), "tideover-machine", "mount-disks"]
+    calls = subprocess.check_output(command, env=environment, text=True)
+    assert re.findall(r"\S*nvme\dn1", calls) == list(map(str, devices[1:]))
+    assert ("mount -o noatime" in calls) == bool(disk_count)

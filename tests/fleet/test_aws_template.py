@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -88,7 +89,7 @@ class Account:
 
         wait_until(is_empty, "the end of every machine")
         groups = json.loads(self.run("aws autoscaling describe-auto-scaling-groups"))
-        assert groups["AutoScalingGroups"][0]["DesiredCapacity"] == 0
+        assert [group["DesiredCapacity"] for group in groups["AutoScalingGroups"]] == [0, 0]
 
 
 @pytest.fixture
@@ -126,6 +127,26 @@ def test_job_outlasts_a_notice_throttling_and_its_keys(job, account):
     account.run(f"aws s3 sync {BUCKET}/store/heat/output/ output/")
     assert read_files(job.directory / "output") == expected_files
     gated.assert_no_step_repeated(job, 2)
+
+
+def test_on_demand_machine_stands_in_until_spot_capacity_returns(job, account):
+    account.start_job('nodes = 2\nnotify-delay = "20s"\npack-delay = "1h"', 2)
+    wait_until(lambda: gated.read_trace(job, 1), "the first step")
+    account.inject_fault("capacity?spot=0")
+    account.inject_fault("reclaim?seconds=0")
+    pattern = re.compile(r"(\S+) starts in .* \(on-demand\)")
+    stand_in_id = wait_until(lambda: pattern.search(account.read_log()), "the fallback")[1]
+    step_count = len(gated.read_trace(job, 1))
+    wait_until(lambda: len(gated.read_trace(job, 1)) > step_count, "steps with the fallback")
+
+    account.inject_fault("capacity?spot=1")
+    wait_until(lambda: f"{stand_in_id} has ended" in account.read_log(), "the fallback's end")
+    gated.open_gate(job)
+    account.wait_for_empty_group()
+    assert "email: [heat: waiting]" in account.read_log()
+    expected_files, _ = gated.run_unprotected(job, 2, gated.VARIED_MODEL)
+    account.run(f"aws s3 sync {BUCKET}/store/heat/output/ output/")
+    assert read_files(job.directory / "output") == expected_files
 
 
 def test_invalid_option_is_emailed_and_ends_the_fleet(account):

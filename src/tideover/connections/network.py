@@ -19,6 +19,9 @@ Decoded = TypeVar("Decoded")
 
 _request_decoder: msgspec.msgpack.Decoder[AnyRequest] = msgspec.msgpack.Decoder(AnyRequest)
 _ACCEPT_RETRY_SECONDS = 0.05
+# A security group on EC2 can forget a connection after 350 idle seconds. The count is the kernel's
+# largest, since the protocol detects failures.
+_KEEPALIVE_OPTIONS = {socket.TCP_KEEPIDLE: 120, socket.TCP_KEEPINTVL: 120, socket.TCP_KEEPCNT: 127}
 
 
 class Network:
@@ -93,6 +96,9 @@ class Network:
     def _configure(self, connection: socket.socket) -> None:
         connection.setblocking(False)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for option, value in _KEEPALIVE_OPTIONS.items():
+            connection.setsockopt(socket.IPPROTO_TCP, option, value)
         # BBR paces a fast link to a quarter of its rate. Reno is the one that every user may set.
         for algorithm in (b"reno", b"cubic"):
             with contextlib.suppress(OSError):
