@@ -23,6 +23,7 @@ from tideover.support.address_space import get_first_runtime_descriptor
 from tideover.support.channel import create_socket_pair
 from tideover.tracing import safe_points
 from tideover.tracing.batch import CallBatch
+from tideover.tracing.queries import query_processes
 from tideover.tracing.stopped import run_batches
 
 FREEZE_TIMEOUT_SECONDS = 200
@@ -70,7 +71,8 @@ class Requests:
     def freeze(self, timeout_seconds=FREEZE_TIMEOUT_SECONDS):
         """Return each thread's context, by pid and tid. Each runs a call, as in a capture."""
         self._processes = self.tracer.freeze(timeout_seconds)
-        self.tracer.save_state(self.sandbox.saved_directories)
+        answers = query_processes(self._processes.values(), self._context.first_runtime_descriptor)
+        self.tracer.save_state(self.sandbox.saved_directories, answers, ())
         return {
             pid: {tid: thread.save_context() for tid, thread in process.threads.items()}
             for pid, process in self._processes.items()

@@ -87,7 +87,7 @@ def test_file_keeps_its_identity_on_a_machine_with_other_numbers():
     """On the other machine, a second file has the numbers that the first had."""
     first, second = (read_file_identity(path)[:2] for path in (b"/dev/null", b"/dev/zero"))
     identities = FileIdentities()
-    saved = identities.save([], [])
+    saved = identities.save({}, [], [])
     identities.restore(msgspec.structs.replace(saved, files=[(b"/dev/null", *second)]))
     assert identities.translate(*first) == second
     assert identities.translate(*second) not in (second, first)

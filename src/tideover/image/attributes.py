@@ -1,9 +1,7 @@
 """A process's working directory, limits, and the settings that it has asked the kernel for."""
 
-import contextlib
 import os
 import resource
-from collections.abc import Iterable, Iterator
 
 from tideover.image import arch
 from tideover.image.errors import RestoreError
@@ -12,53 +10,25 @@ from tideover.image.state import InspectedProcess, Inspection, Restoration
 from tideover.support import procfs
 from tideover.support.libc import Call
 from tideover.tracing.batch import CallBatch
+from tideover.tracing.queries import BARRIER_REGISTRATIONS
 from tideover.tracing.stopped import StoppedProcess
 
-_PR_GET_DUMPABLE, _PR_SET_DUMPABLE = 3, 4
-_PR_SET_CHILD_SUBREAPER, _PR_GET_CHILD_SUBREAPER = 36, 37
-_PR_SET_THP_DISABLE, _PR_GET_THP_DISABLE = 41, 42
+_PR_SET_DUMPABLE, _PR_SET_CHILD_SUBREAPER, _PR_SET_THP_DISABLE = 4, 36, 41
 _LIMIT_COUNT = 16
-# The commands of membarrier(2) that fail until the process registers, and the registrations.
-_BARRIER_REGISTRATIONS = {1 << 3: 1 << 4, 1 << 5: 1 << 6, 1 << 7: 1 << 8}
 
 
-@contextlib.contextmanager
-def make_dumpable(processes: Iterable[StoppedProcess]) -> Iterator[list[StoppedProcess]]:
-    """Yield those of `processes` that were not: root owns their /proc, which a user cannot read."""
-    changed_processes = []
-    try:
-        for process in processes:
-            if process.leader.run_system_call(Call.PRCTL, _PR_GET_DUMPABLE) != 1:
-                process.leader.run_system_call(Call.PRCTL, _PR_SET_DUMPABLE, 1)
-                changed_processes.append(process)
-        yield changed_processes
-    finally:
-        for process in changed_processes:
-            process.leader.run_system_call(Call.PRCTL, _PR_SET_DUMPABLE, 0)
-
-
-def save_attributes(
-    inspected: InspectedProcess, inspection: Inspection, is_dumpable: bool
-) -> Attributes:
-    pid, batch = inspected.pid, CallBatch()
-    subreaper_address = batch.add_data(bytes(4))
-    batch.add_call(Call.PRCTL, _PR_GET_CHILD_SUBREAPER, subreaper_address)
-    huge_page_index = batch.add_call(Call.PRCTL, _PR_GET_THP_DISABLE)
-    barrier_indices = {
-        registration: batch.add_call(Call.MEMBARRIER, command)
-        for command, registration in _BARRIER_REGISTRATIONS.items()
-    }
-    inspected.leader.run_batch(batch, check=False)
+def save_attributes(inspected: InspectedProcess, inspection: Inspection) -> Attributes:
+    pid, answers = inspected.pid, inspected.answers
     return Attributes(
         inspection.files.add_link_target(b"/proc/%d/cwd" % pid, inspected.section),
-        int(procfs.read_status(pid)["Umask"], 8),
+        int(procfs.read_file(f"/proc/{pid}/status").partition(b"\nUmask:")[2].split(None, 1)[0], 8),
         [resource.prlimit(pid, index) for index in range(_LIMIT_COUNT)],
-        is_dumpable,
-        any(batch.get_data(subreaper_address, 4)),
-        batch.results[huge_page_index] > 0,
+        answers.is_dumpable,
+        bool(answers.is_subreaper),
+        answers.disables_huge_pages,
         _read_oom_adjustment(pid) - _read_oom_adjustment(os.getpid()),
-        [command for command, index in barrier_indices.items() if batch.results[index] == 0],
-        arch.read_permitted_components(inspected.leader),
+        answers.barrier_commands,
+        arch.list_permitted_components(answers.permitted_components),
     )
 
 
@@ -73,7 +43,7 @@ def reset_memory_attributes(process: StoppedProcess, attributes: Attributes) -> 
     batch.add_call(Call.MUNLOCKALL)
     barrier_indices = [
         batch.add_call(Call.MEMBARRIER, command)
-        for command, registration in _BARRIER_REGISTRATIONS.items()
+        for command, registration in BARRIER_REGISTRATIONS.items()
         if registration not in attributes.barrier_commands
     ]
     process.leader.run_batch(batch, check=False)

@@ -6,14 +6,14 @@ from collections.abc import Mapping, Sequence
 
 from tideover.filesystem.references import get_inode_path, prepare_snapshot
 from tideover.image import arch, system_v
-from tideover.image.attributes import make_dumpable, save_attributes
+from tideover.image.attributes import save_attributes
 from tideover.image.contents import PagePlan, open_descriptor
 from tideover.image.context import ImageContext
 from tideover.image.descriptors.table import save_descriptors
 from tideover.image.directories import save_directories
 from tideover.image.files import FileTable
 from tideover.image.hierarchy import read_last_pid, save_hierarchy
-from tideover.image.mappings import save_address_space
+from tideover.image.mappings import AddressSpaces
 from tideover.image.page_writing import SectionTarget, SectionWriter
 from tideover.image.records import (
     FORMAT_VERSION,
@@ -26,6 +26,7 @@ from tideover.image.records import (
 from tideover.image.signals import save_signals
 from tideover.image.state import Inspection
 from tideover.image.threads import save_threads
+from tideover.tracing.queries import ProcessAnswers, make_dumpable, query_processes
 from tideover.tracing.stopped import StoppedProcess
 
 _SAVED_CLOCKS = (time.CLOCK_MONOTONIC, time.CLOCK_BOOTTIME, time.CLOCK_MONOTONIC_RAW)
@@ -87,30 +88,32 @@ def inspect_trees(context: ImageContext, stopped: Mapping[int, StoppedProcess]) 
         ProgramError: A process has a kind of object that no image holds.
     """
     pages = PagePlan(len(context.root_pids))
-    with make_dumpable(stopped.values()) as undumpable:
-        return Capture(
-            context, _describe_trees(context, stopped, pages, undumpable), pages, undumpable
-        )
+    answers = query_processes(stopped.values(), context.first_runtime_descriptor)
+    undumpable = [process for pid, process in stopped.items() if not answers[pid].is_dumpable]
+    with make_dumpable(undumpable):
+        image = _describe_trees(context, stopped, answers, pages)
+    return Capture(context, image, pages, undumpable)
 
 
 def _describe_trees(
     context: ImageContext,
     stopped: Mapping[int, StoppedProcess],
+    answers: Mapping[int, ProcessAnswers],
     pages: PagePlan,
-    undumpable: list[StoppedProcess],
 ) -> Image:
     files = FileTable(context, pages)
     inspection = Inspection(context, pages, files)
-    processes, live_processes = save_hierarchy(context, stopped)
+    processes, live_processes = save_hierarchy(context, stopped, answers)
     links = save_directories(context.saved_directories, files)
     descriptions, tables = save_descriptors(live_processes, inspection)
+    spaces = AddressSpaces(inspection)
     states = {
         inspected.pid: ProcessState(
             save_threads(inspected),
-            save_address_space(inspected, inspection),
+            spaces.save_address_space(inspected),
             tables[inspected.pid],
             save_signals(inspected),
-            save_attributes(inspected, inspection, inspected.process not in undumpable),
+            save_attributes(inspected, inspection),
         )
         for inspected in live_processes
     }
@@ -127,6 +130,8 @@ def _describe_trees(
         links=links,
         descriptions=descriptions,
         system_v=system_v.save_objects(pages),
-        tracer_state=context.tracer.save_state(context.saved_directories),
+        tracer_state=context.tracer.save_state(
+            context.saved_directories, answers, spaces.list_paths()
+        ),
         clocks=Clocks(*map(time.clock_gettime_ns, _SAVED_CLOCKS)),
     )

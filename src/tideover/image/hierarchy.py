@@ -19,6 +19,7 @@ from tideover.image.retention import create_seed, find_retained_path
 from tideover.image.state import InspectedProcess, Restoration
 from tideover.support import procfs
 from tideover.support.libc import Call, call_kernel
+from tideover.tracing.queries import ProcessAnswers
 from tideover.tracing.stopped import StoppedProcess, StoppedThread
 
 _LAST_PID_PATH = "/proc/sys/kernel/ns_last_pid"
@@ -44,20 +45,23 @@ def write_last_pid(pid: int) -> None:
 
 
 def save_hierarchy(
-    context: ImageContext, stopped: Mapping[int, StoppedProcess]
+    context: ImageContext,
+    stopped: Mapping[int, StoppedProcess],
+    answers: Mapping[int, ProcessAnswers],
 ) -> tuple[list[Process], list[InspectedProcess]]:
     """Return all processes, parents first and without their state, and those that are alive."""
     sections = {pid: index for index, pid in enumerate(context.root_pids) if pid is not None}
     for pid in sections.keys() - stopped.keys():
         raise RetryError(f"rank {context.first_rank + sections[pid]} is exiting")
+    stat_fields = {pid: procfs.read_stat_fields(pid) for pid in stopped}
     pending = [
         (pid, SUPERVISOR_PID, sections.get(pid, sections.get(int(fields[_SESSION]), 0)))
-        for pid in stopped
-        if int((fields := procfs.read_stat_fields(pid))[_PARENT]) == SUPERVISOR_PID
+        for pid, fields in stat_fields.items()
+        if int(fields[_PARENT]) == SUPERVISOR_PID
     ]
     processes, live_processes, labels = [], [], {}
     for pid, parent_tid, section in pending:
-        fields = procfs.read_stat_fields(pid)
+        fields = stat_fields.get(pid) or procfs.read_stat_fields(pid)
         parent_pid, name = int(fields[_PARENT]), os.fsdecode(fields[_NAME])
         labels[pid] = label = f"rank {context.first_rank + section} (process {pid}, {name})"
         if int(fields[_EXIT_SIGNAL]) not in (0, signal.SIGCHLD):
@@ -73,7 +77,7 @@ def save_hierarchy(
         for resource_type, resource_name in _KCMP_RESOURCES.items():
             if not call_kernel(Call.KCMP, pid, parent_pid, resource_type):
                 raise RetryError(f"{label} shares the {resource_name} of its parent")
-        live_processes.append(InspectedProcess(stopped[pid], section, label))
+        live_processes.append(InspectedProcess(stopped[pid], section, label, answers[pid], fields))
         for tid in stopped[pid].threads:
             children = procfs.read_file(f"/proc/{pid}/task/{tid}/children").split()
             pending += ((int(child), tid, section) for child in children)

@@ -3,23 +3,23 @@
 import functools
 import mmap
 import os
+from array import array
+
+from msgspec import structs
 
 from tideover.errors import RetryError
-from tideover.image import arch
 from tideover.image.contents import (
     Range,
-    find_marked_ranges,
     find_shared_ranges,
-    open_descriptor,
     open_protected_memory_source,
 )
 from tideover.image.errors import refuse_object
 from tideover.image.memory import SAVED_FLAGS
-from tideover.image.records import AddressSpace, MemoryArea
+from tideover.image.records import AddressSpace, MemoryArea, PageRun
 from tideover.image.state import InspectedProcess, Inspection
 from tideover.image.vdso import is_vdso_part, save_vdso
+from tideover.paging.kernel.process_scan import GUARD_PAGES
 from tideover.support import procfs
-from tideover.support.address_space import RUNTIME_ADDRESSES
 from tideover.support.libc import PAGE_SIZE, Call
 from tideover.tracing.batch import CallBatch
 
@@ -37,101 +37,129 @@ _REFUSED_FLAGS = {
 _ANONYMOUS_NAME_PREFIX = b"[anon:"
 # The fields of /proc/PID/stat that precede and follow `brk` in `struct prctl_mm_map`.
 _FIELDS_BEFORE_BREAK, _FIELDS_AFTER_BREAK = (26, 27, 45, 46, 47), (28, 48, 49, 50, 51)
-_BLOCK_BYTES = 1 << 30  # Of address space, for one read of the page map or of the residency.
+_BLOCK_BYTES = 1 << 30  # Of address space, for one read of the residency.
 
-# The last byte of a /proc/PID/pagemap entry.
-_IS_PRESENT_OR_SWAPPED, _IS_FILE_PAGE, _IS_GUARD = 0xC0, 0x20, 0x04
-_PRIVATE_MARK, _GUARD_MARK = b"\1", b"\2"
-_PAGE_MARKS = b"".join(
-    _GUARD_MARK
-    if value & _IS_GUARD
-    else _PRIVATE_MARK
-    if value & _IS_PRESENT_OR_SWAPPED and not value & _IS_FILE_PAGE
-    else b"\0"
-    for value in range(256)
-)
+_PageRanges = tuple[list[Range], list[Range]]  # Those that no file provides, and the guards.
 
 
-def save_address_space(inspected: InspectedProcess, inspection: Inspection) -> AddressSpace:
-    """Call after the descriptors of all processes are saved, which can reach mapped files."""
-    pid, section = inspected.pid, inspected.section
-    executable = inspection.files.add_link_target(b"/proc/%d/exe" % pid, section)
-    mappings = [
-        mapping
-        for mapping in procfs.read_mappings(pid, has_flags=True)
-        if mapping.start not in RUNTIME_ADDRESSES and mapping.start < arch.USER_END_ADDRESS
-    ]
-    digest_count = len(inspection.context.file_digests)
-    auxiliary_vector = procfs.read_file(f"/proc/{pid}/auxv")
-    vdso = save_vdso(
-        inspected.process, inspected.label, mappings, auxiliary_vector, inspection.pages, section
-    )
-    with open_descriptor(f"/proc/{pid}/pagemap", os.O_RDONLY) as page_map:
+class AddressSpaces:
+    """Describes those of one capture. Few of the hundreds of mappings change between two."""
+
+    def __init__(self, inspection: Inspection) -> None:
+        self._inspection, context = inspection, inspection.context
+        self._former_mappings, context.mappings = context.mappings, {}
+        self._file_indices: dict[tuple[int, int, bytes], int | None] = {}
+
+    def list_paths(self) -> list[tuple[int, bytes]]:
+        """Return the device and the name of each file that the described processes map."""
+        return [(device, name) for device, _, name in self._file_indices]
+
+    def save_address_space(self, inspected: InspectedProcess) -> AddressSpace:
+        """Call after the descriptors of all processes are saved, which can reach mapped files."""
+        pid, section, inspection = inspected.pid, inspected.section, self._inspection
+        executable = inspection.files.add_link_target(b"/proc/%d/exe" % pid, section)
+        lines, former_mappings = (
+            inspected.answers.mapping_text.split(b"\n")[:-1],
+            self._former_mappings,
+        )
+        pairs = [former_mappings.get(line) or _parse_area(line, inspected.label) for line in lines]
+        inspection.context.mappings.update(zip(lines, pairs, strict=True))
+        mappings, digest_count = [pair[0] for pair in pairs], len(inspection.context.file_digests)
+        auxiliary_vector = procfs.read_file(f"/proc/{pid}/auxv")
+        vdso = save_vdso(
+            inspected.process,
+            inspected.label,
+            mappings,
+            auxiliary_vector,
+            inspection.pages,
+            section,
+        )
+        omitted_starts = {vdso.address, *(start for _, start, _ in vdso.parts)}
+        ranges = _group_ranges(inspected.answers.page_ranges)
         areas = [
-            _save_area(mapping, page_map, inspected, inspection)
-            for mapping in mappings
-            if not is_vdso_part(mapping) and mapping.start != vdso.address
+            self._save_area(mapping, template, ranges.get(index), inspected)
+            for index, (mapping, template) in enumerate(pairs)
+            if mapping.start not in omitted_starts
         ]
-    if len(inspection.context.file_digests) != digest_count:
-        # A digest was read by path, so it is of the mapped file only if that still has the path.
-        names = {mapping.name for mapping in procfs.read_mappings(pid)}
-        if not names.issuperset(mapping.name for mapping in mappings):
-            raise RetryError(f"the host has just replaced a file that {inspected.label} maps")
-    fields = procfs.read_stat_fields(pid)
-    bounds = [
-        *(int(fields[index]) for index in _FIELDS_BEFORE_BREAK),
-        inspected.leader.run_system_call(Call.BRK, 0),
-        *(int(fields[index]) for index in _FIELDS_AFTER_BREAK),
-    ]
-    return AddressSpace(areas, vdso, bounds, auxiliary_vector, executable)
+        if len(inspection.context.file_digests) != digest_count:
+            # A digest was read by path, so it is of the mapped file only if that keeps the path.
+            names = {mapping.name for mapping in procfs.read_mappings(pid)}
+            if not names.issuperset(mapping.name for mapping in mappings):
+                raise RetryError(f"the host has just replaced a file that {inspected.label} maps")
+        bounds = [
+            *(int(inspected.stat_fields[index]) for index in _FIELDS_BEFORE_BREAK),
+            inspected.answers.break_address,
+            *(int(inspected.stat_fields[index]) for index in _FIELDS_AFTER_BREAK),
+        ]
+        return AddressSpace(areas, vdso, bounds, auxiliary_vector, executable)
 
-
-def _save_area(
-    mapping: procfs.Mapping, page_map: int, inspected: InspectedProcess, inspection: Inspection
-) -> MemoryArea:
-    for flag in sorted(mapping.flags & _REFUSED_FLAGS.keys()):
-        name = os.fsdecode(mapping.name) or hex(mapping.start)
-        refuse_object(inspected.label, f"a mapping of {_REFUSED_FLAGS[flag]} ({name})")
-    protection = sum(1 << index for index in range(3) if mapping.permissions[index] != "-")
-    flags = sorted(mapping.flags & SAVED_FLAGS)
-    area = MemoryArea(mapping.start, mapping.end, protection, mapping.permissions[3] == "s", flags)
-    if mapping.name.startswith(b"/SYSV") and not inspection.files.is_on_mount(mapping.device):
-        area.segment, area.offset = mapping.inode, mapping.offset
+    def _save_area(
+        self,
+        mapping: procfs.Mapping,
+        template: MemoryArea,
+        ranges: _PageRanges | None,
+        inspected: InspectedProcess,
+    ) -> MemoryArea:
+        inspection, area = self._inspection, structs.replace(template)
+        if mapping.inode or mapping.name.startswith(b"/SYSV"):
+            key = (mapping.device, mapping.inode, mapping.name)
+            area.file = self._file_indices.get(key)
+            if area.file is None:
+                self._file_indices[key] = None
+                if mapping.name.startswith(b"/SYSV") and not inspection.files.is_on_mount(
+                    mapping.device
+                ):
+                    area.segment = mapping.inode
+                    return area
+                area.file = self._file_indices[key] = inspection.files.add_mapped_file(mapping)
+            if area.file is None and area.is_shared:
+                area.file = _save_mapped_only_file(mapping, inspected, inspection)
+            elif area.file is None:  # It becomes anonymous memory.
+                area.offset = 0
+                area.pages = self._add_protected(inspected, [(mapping.start, mapping.end)])
+                return area
+        if ranges:
+            private_ranges, area.guards = ranges
+            if area.protection & mmap.PROT_READ:
+                area.pages = inspection.pages.add_memory(
+                    inspected.section, inspected.process, private_ranges
+                )
+            else:
+                area.pages = self._add_protected(inspected, private_ranges)
         return area
-    if mapping.inode:
-        area.file, area.offset = inspection.files.add_mapped_file(mapping), mapping.offset
+
+    def _add_protected(self, inspected: InspectedProcess, ranges: list[Range]) -> list[PageRun]:
+        source = functools.partial(open_protected_memory_source, inspected.pid)
+        return self._inspection.pages.add_ranges(inspected.section, source, ranges)
+
+
+def _parse_area(line: bytes, label: str) -> tuple[procfs.Mapping, MemoryArea]:
+    """Return a mapping of `scan_memory`, and its area without a file and pages."""
+    header, _, flag_text = line.partition(b"\0")
+    mapping, flags = procfs.parse_mapping(header), set(flag_text.decode().split())
+    for flag in sorted(flags & _REFUSED_FLAGS.keys()) if not is_vdso_part(mapping) else ():
+        name = os.fsdecode(mapping.name) or hex(mapping.start)
+        refuse_object(label, f"a mapping of {_REFUSED_FLAGS[flag]} ({name})")
+    protection = sum(1 << index for index in range(3) if mapping.permissions[index] != "-")
+    is_shared = mapping.permissions[3] == "s"
+    area = MemoryArea(
+        mapping.start, mapping.end, protection, is_shared, sorted(flags & SAVED_FLAGS)
+    )
+    if mapping.inode or mapping.name.startswith(b"/SYSV"):  # A segment's id can be 0.
+        area.offset = mapping.offset
     elif mapping.name.startswith(_ANONYMOUS_NAME_PREFIX):
         area.name = mapping.name[len(_ANONYMOUS_NAME_PREFIX) : -1]
-    is_file_unreachable = bool(mapping.inode) and area.file is None
-    if area.is_shared:
-        if is_file_unreachable:
-            area.file = _save_mapped_only_file(mapping, inspected, inspection)
-        return area
-    ranges: list[Range] = []
-    if is_file_unreachable:  # It becomes anonymous memory.
-        ranges, area.offset = [(mapping.start, mapping.end)], 0
-    elif mapping.anonymous_bytes:
-        ranges, area.guards = _find_private_pages(page_map, mapping)
-    if protection & mmap.PROT_READ and not is_file_unreachable:
-        area.pages = inspection.pages.add_memory(inspected.section, inspected.process, ranges)
-    else:
-        source = functools.partial(open_protected_memory_source, inspected.pid)
-        area.pages = inspection.pages.add_ranges(inspected.section, source, ranges)
-    return area
+    return mapping, area
 
 
-def _find_private_pages(page_map: int, mapping: procfs.Mapping) -> tuple[list[Range], list[Range]]:
-    """Return the ranges of `mapping` that no file provides, and its guard ranges."""
-    ranges, guards = [], []
-    for start in range(mapping.start, mapping.end, _BLOCK_BYTES):
-        page_count = min(_BLOCK_BYTES, mapping.end - start) // PAGE_SIZE
-        entries = os.pread(page_map, 8 * page_count, 8 * (start // PAGE_SIZE))
-        if len(entries) != 8 * page_count:
-            raise ProcessLookupError("a process ended during a capture")
-        marks = entries[7::8].translate(_PAGE_MARKS)
-        ranges += find_marked_ranges(marks, start, _PRIVATE_MARK)
-        guards += find_marked_ranges(marks, start, _GUARD_MARK)
-    return ranges, guards
+def _group_ranges(words: "array[int]") -> dict[int, _PageRanges]:
+    """Return the ranges of `scan_memory` by their mapping's index."""
+    groups: dict[int, _PageRanges] = {}
+    for index, kind, start, end in zip(*[iter(words)] * 4, strict=True):
+        if index not in groups:
+            groups[index] = [], []
+        groups[index][kind == GUARD_PAGES].append((start, end))
+    return groups
 
 
 def _save_mapped_only_file(

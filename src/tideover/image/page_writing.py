@@ -12,7 +12,6 @@ from typing import NamedTuple
 
 from tideover.checkpoint.pages import PAGE_BYTES, compute_table_bytes, encode_trailer
 from tideover.errors import RetryError
-from tideover.image.attributes import make_dumpable
 from tideover.image.contents import PagePlan, PlannedCopy, PlannedMemory
 from tideover.native.structures import get_fields
 from tideover.paging.kernel import capture_writer
@@ -27,6 +26,7 @@ from tideover.paging.library import get_function
 from tideover.support.alignment import round_up
 from tideover.support.libc import Call, copy_descriptor, get_address
 from tideover.tracing.batch import MAX_DATA_BYTES, STACK_COUNT, CallBatch
+from tideover.tracing.queries import make_dumpable
 from tideover.tracing.stopped import StoppedProcess, StoppedThread, run_batches
 
 _BLOCK_PAGE_COUNT = 128  # A block that this process has read is hashed while it is in the L2 cache.

@@ -6,13 +6,18 @@ import struct
 from tideover.errors import RetryError
 from tideover.image.records import PosixTimer, Signals
 from tideover.image.state import InspectedProcess
-from tideover.image.timers import counts_cpu_time, restore_timers, save_timers
+from tideover.image.timers import (
+    IDLE_INTERVAL_TIMERS,
+    counts_cpu_time,
+    has_timers,
+    restore_timers,
+    save_timers,
+)
 from tideover.support.libc import Call
 from tideover.tracing.batch import CallBatch
+from tideover.tracing.queries import ACTION_BYTES, SIGNAL_NUMBERS, SIGNAL_SET_BYTES
 from tideover.tracing.stopped import StoppedProcess
 
-_NUMBERS = [number for number in range(1, 65) if number not in (signal.SIGKILL, signal.SIGSTOP)]
-_ACTION_BYTES, _SIGNAL_SET_BYTES = 32, 8
 _SIGNAL_INFO = struct.Struct("i4xi4xi")  # si_signo, si_code, and si_timerid if a timer sent it.
 _SI_TIMER = -2
 _PROCESS_QUEUE = 0
@@ -20,14 +25,9 @@ _MAX_ATTEMPT_COUNT = 100
 
 
 def save_signals(inspected: InspectedProcess) -> Signals:
-    batch = CallBatch()
-    address = batch.add_data(bytes(_ACTION_BYTES * len(_NUMBERS)))
-    for index, number in enumerate(_NUMBERS):
-        action_address = address + index * _ACTION_BYTES
-        batch.add_call(Call.RT_SIGACTION, number, 0, action_address, _SIGNAL_SET_BYTES)
-    inspected.leader.run_batch(batch)
-    actions = batch.get_data(address, _ACTION_BYTES * len(_NUMBERS))
-    pending = _read_pending_signals(inspected.process)
+    actions, pending = inspected.answers.signal_actions, _read_pending_signals(inspected.process)
+    if not has_timers(inspected):
+        return Signals(actions, pending, IDLE_INTERVAL_TIMERS, [])
     # Timers run on in a frozen process. One that expires between the reads would count twice.
     for _ in range(_MAX_ATTEMPT_COUNT):
         interval_timers, posix_timers = save_timers(inspected)
@@ -63,10 +63,10 @@ def restore_signals(process: StoppedProcess, signals: Signals) -> None:
     """Call after the process's zombies exist. All its signals are blocked until the thaw."""
     batch = CallBatch()
     # The default action discards the SIGCHLD of the processes that the restore has ended.
-    batch.add_call(Call.RT_SIGACTION, signal.SIGCHLD, bytes(_ACTION_BYTES), 0, _SIGNAL_SET_BYTES)
-    for index, number in enumerate(_NUMBERS):
-        action = signals.actions[index * _ACTION_BYTES : (index + 1) * _ACTION_BYTES]
-        batch.add_call(Call.RT_SIGACTION, number, action, 0, _SIGNAL_SET_BYTES)
+    batch.add_call(Call.RT_SIGACTION, signal.SIGCHLD, bytes(ACTION_BYTES), 0, SIGNAL_SET_BYTES)
+    for index, number in enumerate(SIGNAL_NUMBERS):
+        action = signals.actions[index * ACTION_BYTES : (index + 1) * ACTION_BYTES]
+        batch.add_call(Call.RT_SIGACTION, number, action, 0, SIGNAL_SET_BYTES)
     process.leader.run_batch(batch)
     # Only the receiver itself may queue a signal that names the kernel or another sender.
     for tid, queue in signals.pending.items():

@@ -8,6 +8,7 @@ from tideover.image.context import ImageContext
 from tideover.image.files import FileTable, RestoredFiles
 from tideover.image.records import Image
 from tideover.image.transfer import DescriptorChannel
+from tideover.tracing.queries import ProcessAnswers
 from tideover.tracing.stopped import StoppedProcess, StoppedThread
 
 
@@ -25,6 +26,8 @@ class InspectedProcess:
     process: StoppedProcess
     section: int
     label: str
+    answers: ProcessAnswers
+    stat_fields: list[bytes]
 
     @property
     def pid(self) -> int:

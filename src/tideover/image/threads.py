@@ -17,12 +17,9 @@ from tideover.support.libc import Call, call_kernel
 from tideover.tracing.batch import CallBatch
 from tideover.tracing.stopped import StoppedThread
 
-_PR_SET_PDEATHSIG, _PR_GET_PDEATHSIG, _PR_SET_NAME, _PR_GET_NAME = 1, 2, 15, 16
-_PR_SET_TIMERSLACK, _PR_GET_TIMERSLACK, _PR_GET_TID_ADDRESS = 29, 30, 40
-_NAME_BYTES = 16
+_PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_TIMERSLACK = 1, 15, 29
 _ALTERNATE_STACK = struct.Struct("QI4xQ")
 _SS_ONSTACK = 1
-_QUERY_PERSONALITY = 0xFFFF_FFFF
 _PTRACE_GET_RSEQ_CONFIGURATION, _RSEQ_CONFIGURATION = 0x420F, struct.Struct("QII8x")
 _KCMP_RESOURCES = {2: "descriptor table", 3: "working directory"}
 _CAPABILITY_HEADER, _NO_CAPABILITIES = struct.pack("Ii", 0x20080522, 0), bytes(24)
@@ -39,26 +36,12 @@ def save_threads(inspected: InspectedProcess) -> list[Thread]:
 
 def _save_thread(thread: StoppedThread, inspected: InspectedProcess) -> Thread:
     tid, context = thread.tid, thread.save_context()
-    for resource, name in _KCMP_RESOURCES.items():
+    for resource, name in _KCMP_RESOURCES.items() if tid != inspected.pid else ():
         if call_kernel(Call.KCMP, inspected.pid, tid, resource):
             refuse_object(inspected.label, f"a thread with its own {name}")
     if registers := arch.find_unsavable_registers(context.extended_state):
         raise RetryError(f"{inspected.label} is using {registers}")
-    batch = CallBatch()
-    name_address = batch.add_data(bytes(_NAME_BYTES))
-    stack_address = batch.add_data(bytes(_ALTERNATE_STACK.size))
-    words_address = batch.add_data(bytes(32))
-    batch.add_call(Call.PRCTL, _PR_GET_NAME, name_address)
-    batch.add_call(Call.SIGALTSTACK, 0, stack_address)
-    batch.add_call(Call.PRCTL, _PR_GET_TID_ADDRESS, words_address)
-    batch.add_call(Call.PRCTL, _PR_GET_PDEATHSIG, words_address + 8)
-    batch.add_call(Call.GET_ROBUST_LIST, 0, words_address + 16, words_address + 24)
-    personality_index = batch.add_call(Call.PERSONALITY, _QUERY_PERSONALITY)
-    slack_index = batch.add_call(Call.PRCTL, _PR_GET_TIMERSLACK)
-    thread.run_batch(batch)
-    clear_tid_address, death_signal, *robust_list = struct.unpack(
-        "4Q", batch.get_data(words_address, 32)
-    )
+    answers = inspected.answers.threads[tid]
     rseq = ctypes.create_string_buffer(_RSEQ_CONFIGURATION.size)
     call_kernel(Call.PTRACE, _PTRACE_GET_RSEQ_CONFIGURATION, tid, len(rseq), rseq)
     node_cpus, thread_cpus = sorted(os.sched_getaffinity(0)), os.sched_getaffinity(tid)
@@ -66,14 +49,14 @@ def _save_thread(thread: StoppedThread, inspected: InspectedProcess) -> Thread:
     return Thread(
         tid,
         context,
-        batch.get_data(name_address, _NAME_BYTES).rstrip(b"\0"),
-        batch.get_data(stack_address, _ALTERNATE_STACK.size),
-        clear_tid_address,
-        (robust_list[0], robust_list[1]),
+        answers.name.rstrip(b"\0"),
+        answers.alternate_stack,
+        answers.clear_tid_address,
+        (answers.robust_list_address, answers.robust_list_bytes),
         _RSEQ_CONFIGURATION.unpack(rseq.raw),
-        death_signal,
-        batch.results[personality_index],
-        batch.results[slack_index],
+        answers.parent_death_signal,
+        answers.personality,
+        answers.timer_slack_ns,
         os.getpriority(os.PRIO_PROCESS, tid) - os.getpriority(os.PRIO_PROCESS, 0),
         os.sched_getscheduler(tid),
         cpu_indices if 0 < len(cpu_indices) < len(node_cpus) else None,

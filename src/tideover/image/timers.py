@@ -1,7 +1,6 @@
 """The timers that send signals: those of setitimer(2) and of timer_create(2)."""
 
 import re
-import signal
 import struct
 import time
 
@@ -11,12 +10,13 @@ from tideover.image.state import InspectedProcess
 from tideover.support import procfs
 from tideover.support.libc import Call
 from tideover.tracing.batch import CallBatch
+from tideover.tracing.queries import INTERVAL_TIMERS
 from tideover.tracing.stopped import StoppedProcess
 
 NANOSECONDS_PER_SECOND = 10**9
 _TIMER_VALUE = struct.Struct("4q")  # The interval and the remaining time, each in two parts.
 TIMER_VALUE_BYTES = _TIMER_VALUE.size
-_INTERVAL_TIMERS = (signal.ITIMER_REAL, signal.ITIMER_VIRTUAL, signal.ITIMER_PROF)
+IDLE_INTERVAL_TIMERS = [bytes(TIMER_VALUE_BYTES)] * len(INTERVAL_TIMERS)
 _TIMER_ENTRY = re.compile(
     rb"ID: (\d+)\nsignal: (\d+)/(\w+)\nnotify: (\w+)/(\w+)\.(\d+)\nClockID: (-?\d+)"
 )
@@ -35,13 +35,18 @@ def encode_timer_value(remaining_ns: int, interval_ns: int) -> bytes:
     )
 
 
+def has_timers(inspected: InspectedProcess) -> bool:
+    """Return whether a timer can have sent a signal since the process's answers."""
+    return any(inspected.answers.interval_timers) or bool(_list_posix_timers(inspected))
+
+
 def save_timers(inspected: InspectedProcess) -> tuple[list[bytes], list[PosixTimer]]:
     """Return the three interval timers and the POSIX timers."""
     timers, batch = _list_posix_timers(inspected), CallBatch()
-    addresses = [batch.add_data(bytes(TIMER_VALUE_BYTES)) for _ in (*timers, *_INTERVAL_TIMERS)]
+    addresses = [batch.add_data(bytes(TIMER_VALUE_BYTES)) for _ in (*timers, *INTERVAL_TIMERS)]
     for timer, address in zip(timers, addresses, strict=False):
         batch.add_call(Call.TIMER_GETTIME, timer.identifier, address)
-    for which, address in zip(_INTERVAL_TIMERS, addresses[len(timers) :], strict=True):
+    for which, address in zip(INTERVAL_TIMERS, addresses[len(timers) :], strict=True):
         batch.add_call(Call.GETITIMER, which, address)
     inspected.leader.run_batch(batch)
     values = [batch.get_data(address, TIMER_VALUE_BYTES) for address in addresses]
@@ -108,7 +113,7 @@ def restore_timers(
     for timer in timers:
         value = encode_timer_value(timer.remaining_ns, timer.interval_ns)
         batch.add_call(Call.TIMER_SETTIME, timer.identifier, 0, value, 0)
-    for which, value in zip(_INTERVAL_TIMERS, interval_timers, strict=True):
+    for which, value in zip(INTERVAL_TIMERS, interval_timers, strict=True):
         batch.add_call(Call.SETITIMER, which, value, 0)
     leader.run_batch(batch)
 

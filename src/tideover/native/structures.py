@@ -6,6 +6,7 @@ An instance is the address of the memory, so `Link(address)` is a cast and `Link
 import ctypes
 import functools
 import typing
+from collections.abc import Callable
 from typing import Annotated, Any, Generic, NamedTuple, Self, TypeAlias, TypeVar
 
 from tideover.support.alignment import round_up
@@ -47,12 +48,24 @@ class ValueType(NamedTuple):
     def size(self) -> int:
         return ctypes.sizeof(self.storage) if self.storage else get_size(self.pointer_class)
 
-    def load(self, address: int) -> Any:
-        value = self.storage.from_address(address).value if self.storage else address
-        return self.pointer_class(value) if self.pointer_class else value
+    def create_getter(self, offset: int) -> Callable[[int], Any]:
+        """Return a function that loads the value at `offset` from its argument, an address."""
+        pointer_class = self.pointer_class
+        if not self.storage:
+            return lambda address: pointer_class(address + offset)
+        locate = self.storage.from_address
+        if pointer_class:
+            return lambda address: pointer_class(locate(address + offset).value)
+        return lambda address: locate(address + offset).value
 
-    def store(self, address: int, value: Any) -> None:
-        self.storage.from_address(address).value = value
+    def create_setter(self, offset: int) -> Callable[[int, Any], None]:
+        """Like `create_getter`, for a store."""
+        storage = self.storage
+
+        def store_value(address: int, value: Any) -> None:
+            storage.from_address(address + offset).value = value
+
+        return store_value
 
 
 def parse_annotation(annotation: Any) -> ValueType:
@@ -72,26 +85,34 @@ class Structure(int):
 
     def __init_subclass__(cls) -> None:
         for name in cls.__annotations__:
-            getter, setter = (functools.partial(item, name) for item in (_get_field, _set_field))
-            setattr(cls, name, property(getter, setter))
+            setattr(cls, name, _UnresolvedField(name))
 
     @classmethod
     def create(cls) -> Self:
         """Return a zeroed structure that lasts as long as the returned object."""
-        memory = ctypes.create_string_buffer(get_size(cls))
+        memory = (ctypes.c_char * get_size(cls))()
         structure = cls(ctypes.addressof(memory))
         vars(structure)["_memory"] = memory
         return structure
 
 
-def _get_field(name: str, structure: Any) -> Any:
-    offset, value_type = get_fields(structure.__class__)[name]
-    return value_type.load(structure + offset)
+class _UnresolvedField:
+    """Replaces itself with a property at its first use, when all annotated classes exist."""
 
+    def __init__(self, name: str) -> None:
+        self._name = name
 
-def _set_field(name: str, structure: Any, value: Any) -> None:
-    offset, value_type = get_fields(structure.__class__)[name]
-    value_type.store(structure + offset, value)
+    def __get__(self, structure: Any, structure_class: Any) -> Any:
+        return self if structure is None else self._resolve(structure_class).__get__(structure)
+
+    def __set__(self, structure: Any, value: Any) -> None:
+        self._resolve(type(structure)).__set__(structure, value)
+
+    def _resolve(self, structure_class: Any) -> property:
+        offset, value_type = get_fields(structure_class)[self._name]
+        field = property(value_type.create_getter(offset), value_type.create_setter(offset))
+        setattr(structure_class, self._name, field)
+        return field
 
 
 @functools.cache
@@ -107,7 +128,7 @@ def get_fields(structure_class: Any) -> dict[str, tuple[int, ValueType]]:
 
 
 def get_size(structure_class: Any) -> int:
-    offset, value_type = list(get_fields(structure_class).values())[-1]
+    offset, value_type = next(reversed(get_fields(structure_class).values()))
     return round_up(offset + value_type.size, 8)
 
 
@@ -119,14 +140,20 @@ class Array(int, Generic[Item]):
     def get_item_type(cls) -> ValueType:
         return parse_annotation(typing.get_args(vars(cls)["__orig_bases__"][0])[0])
 
+    @classmethod
+    @functools.cache
+    def _get_accessors(cls) -> tuple[int, Callable[[int], Any], Callable[[int, Any], None]]:
+        item_type = cls.get_item_type()
+        return item_type.size, item_type.create_getter(0), item_type.create_setter(0)
+
     def __getitem__(self, index: int) -> Item:
-        item_type = self.get_item_type()
-        item: Item = item_type.load(self + index * item_type.size)
+        size, load_value, _ = self._get_accessors()
+        item: Item = load_value(self + index * size)
         return item
 
     def __setitem__(self, index: int, value: Item) -> None:
-        item_type = self.get_item_type()
-        item_type.store(self + index * item_type.size, value)
+        size, _, store_value = self._get_accessors()
+        store_value(self + index * size, value)
 
 
 class Int32Array(Array[Int32]):

@@ -2,19 +2,17 @@
 
 import ctypes
 import functools
+import struct
 from collections.abc import Callable
-from typing import Any, NamedTuple
+from typing import Any
 
 from tideover.native import build
 from tideover.native.functions import get_entry_symbol
 from tideover.paging.kernel.hashing import DIGEST_BYTES, hash_page_range
 
-
-class LibraryCode(NamedTuple):
-    """The read-only segments, which work at any aligned address, and the callbacks' offsets."""
-
-    memory: bytes
-    offsets: dict[str, int]
+_ELF_HEADER = struct.Struct("32xQ16xH")  # e_phoff and e_phnum
+_SEGMENT_HEADER = struct.Struct("II8xQ8xQ16x")  # p_type, p_flags, p_vaddr and p_filesz
+_PT_LOAD, _PF_W = 1, 2
 
 
 @functools.cache
@@ -35,22 +33,29 @@ def get_function(
 
 
 @functools.cache
-def read_library_code() -> LibraryCode:
-    """Return the library as a frozen process gets it."""
-    # The agent needs no ELF reader, which would enlarge it.
-    from elftools.elf.constants import P_FLAGS
-    from elftools.elf.elffile import ELFFile
-    from elftools.elf.sections import SymbolTableSection
+def read_library_code() -> bytes:
+    """Return the library's read-only segments, which work at any aligned address."""
+    start, code = _locate_function(hash_page_range)[0], b""
+    offset, count = _ELF_HEADER.unpack(ctypes.string_at(start, _ELF_HEADER.size))
+    headers = ctypes.string_at(start + offset, count * _SEGMENT_HEADER.size)
+    for kind, flags, address, size in _SEGMENT_HEADER.iter_unpack(headers):
+        if kind == _PT_LOAD and not flags & _PF_W:
+            code = code.ljust(address, b"\0") + ctypes.string_at(start + address, size)
+    return code
 
-    memory = b""
-    with open(load_library()._name, "rb") as file:
-        library = ELFFile(file)
-        for segment in library.iter_segments("PT_LOAD"):
-            if not segment["p_flags"] & P_FLAGS.PF_W:
-                memory = memory.ljust(segment["p_vaddr"], b"\0") + segment.data()
-        table = library.get_section_by_name(".dynsym")
-        assert isinstance(table, SymbolTableSection)
-        return LibraryCode(memory, {item.name: item["st_value"] for item in table.iter_symbols()})
+
+@functools.cache
+def get_code_offset(function: Callable[..., Any]) -> int:
+    """Return the offset of the callback `function` in the result of `read_library_code`."""
+    start, address = _locate_function(function)
+    return address - start
+
+
+def _locate_function(function: Callable[..., Any]) -> tuple[int, int]:
+    """Return the address of the library in this process, and that of its callback `function`."""
+    info = (ctypes.c_int64 * 4)()  # Dl_info
+    ctypes.CDLL(None).dladdr(get_function(function), info)
+    return info[1], info[3]
 
 
 def hash_pages(address: int, page_count: int) -> bytes:

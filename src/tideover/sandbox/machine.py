@@ -14,8 +14,10 @@ from tideover.sandbox import mounts, namespaces
 from tideover.sandbox.remedies import Requirement, describe_remedy, read_host
 from tideover.sandbox.sandbox import Sandbox
 from tideover.support import procfs
+from tideover.support.address_space import get_first_runtime_descriptor
 from tideover.support.libc import Call, call_kernel, copy_descriptor
 from tideover.tracing.arch import MACHINE
+from tideover.tracing.queries import query_processes
 
 MIN_KERNEL_VERSION = (5, 14)
 _KCMP_VM = 1
@@ -95,7 +97,7 @@ def _probe_tracing() -> None:
     sandbox = Sandbox()
     procfs.write_file("/proc/sys/kernel/ns_last_pid", "1")
     process = sandbox.tracer.create_stopped_process(b"/bin/sh", sandbox.confine_process)
-    sandbox.tracer.save_state(())
+    sandbox.tracer.save_state((), query_processes([process], get_first_runtime_descriptor()), ())
     os.close(copy_descriptor(process.pid, process.leader.run_system_call(Call.EVENTFD2, 0, 0)))
     call_kernel(Call.KCMP, process.pid, process.pid, _KCMP_VM)
     procfs.read_file("/proc/1/task/1/children")

@@ -7,6 +7,7 @@ import re
 from dataclasses import dataclass
 from typing import Literal
 
+_READ_BYTES = 16 << 10
 _MAPPING_LINE = re.compile(
     rb"^([0-9a-f]+)-([0-9a-f]+) (\S{4}) ([0-9a-f]+) ([0-9a-f]+):([0-9a-f]+) (\d+) *(.*)$",
     re.MULTILINE,
@@ -37,8 +38,13 @@ class Mapping:
 
 
 def read_file(path: str | bytes) -> bytes:
-    with open(path, "rb", buffering=0) as file:
-        return file.readall()
+    descriptor, blocks = os.open(path, os.O_RDONLY), []
+    try:
+        while block := os.read(descriptor, _READ_BYTES):
+            blocks.append(block)
+    finally:
+        os.close(descriptor)
+    return b"".join(blocks)
 
 
 def write_file(path: str, text: str) -> None:
@@ -54,23 +60,30 @@ def read_mappings(pid: int | Literal["self"], has_flags: bool = False) -> list[M
     """Return the mappings in address order. `has_flags` makes the kernel walk the page tables."""
     text = read_file(f"/proc/{pid}/{'smaps' if has_flags else 'maps'}")
     details = iter(_DETAIL_LINES.findall(text))
-    mappings = []
-    for start, end, permissions, offset, major, minor, inode, name in _MAPPING_LINE.findall(text):
-        anonymous_kib, swap_kib, flags = next(details) if has_flags else (0, 0, b"")
-        mappings.append(
-            Mapping(
-                int(start, 16),
-                int(end, 16),
-                permissions.decode(),
-                int(offset, 16),
-                os.makedev(int(major, 16), int(minor, 16)),
-                int(inode),
-                name,
-                frozenset(flags.decode().split()),
-                (int(anonymous_kib) + int(swap_kib)) << 10,
-            )
-        )
-    return mappings
+    return [
+        parse_mapping(match[0], *(next(details) if has_flags else ()))
+        for match in _MAPPING_LINE.finditer(text)
+    ]
+
+
+def parse_mapping(
+    line: bytes, anonymous_kib: bytes = b"0", swap_kib: bytes = b"0", flags: bytes = b""
+) -> Mapping:
+    """`line` is of /proc/PID/maps, and the other arguments are values of /proc/PID/smaps."""
+    match = _MAPPING_LINE.match(line)
+    assert match is not None, line
+    start, end, permissions, offset, major, minor, inode, name = match.groups()
+    return Mapping(
+        int(start, 16),
+        int(end, 16),
+        permissions.decode(),
+        int(offset, 16),
+        os.makedev(int(major, 16), int(minor, 16)),
+        int(inode),
+        name,
+        frozenset(flags.decode().split()),
+        (int(anonymous_kib) + int(swap_kib)) << 10,
+    )
 
 
 def find_vdso(pid: int) -> range:

@@ -3,8 +3,7 @@
 import struct
 from collections.abc import Callable
 
-from tideover.native.functions import get_entry_symbol
-from tideover.paging.library import read_library_code
+from tideover.paging.library import get_code_offset
 from tideover.support.address_space import RUNTIME_ADDRESSES
 from tideover.support.libc import PAGE_SIZE, Call
 
@@ -62,8 +61,7 @@ class CallBatch:
     def add_function_call(self, function: Callable[..., int], *arguments: int | bytes) -> int:
         """Like `add_call`, for a callback of the paging library. It has `STACK_BYTES` of stack."""
         self.has_function_calls = True
-        offset = read_library_code().offsets[get_entry_symbol(function)]
-        return self.add_call(LIBRARY_ADDRESS + offset, *arguments)
+        return self.add_call(LIBRARY_ADDRESS + get_code_offset(function), *arguments)
 
     def get_data(self, address: int, size: int) -> bytes:
         """Return `size` bytes at an `address` from `add_data`, as the calls have left them."""

@@ -1,18 +1,18 @@
 """Continues the CPU clocks of restored processes, which the kernel starts at zero."""
 
+import operator
 import os
 import resource
 import secrets
 import struct
 import time
-from collections.abc import Iterable
+from collections.abc import Mapping
 
 import msgspec
 
 from tideover.support.libc import Call, call_kernel, read_memory, write_memory
 from tideover.tracing.arch import Registers
-from tideover.tracing.batch import CallBatch
-from tideover.tracing.stopped import StoppedProcess, StoppedThread
+from tideover.tracing.queries import ProcessAnswers
 
 _TIMESPEC = struct.Struct("qq")
 _USAGE = struct.Struct("18q")  # struct rusage: two timevals, ru_maxrss and 13 counters
@@ -58,21 +58,20 @@ class CpuClocks:
         self._offsets = CpuTimes()
         self._unreaped: dict[int, list[Usage]] = {}  # An ended process's offsets, by its pid.
 
-    def save(self, processes: Iterable[StoppedProcess]) -> CpuTimes:
+    def save(self, answers: Mapping[int, ProcessAnswers]) -> CpuTimes:
+        """Return what the program would read."""
         offsets = self._offsets
         times = CpuTimes(elapsed_ticks=call_kernel(Call.TIMES, None) + offsets.elapsed_ticks)
-        for process in processes:
-            pid, leader = process.pid, process.leader
+        for pid, process in answers.items():
             for tid, thread in process.threads.items():
-                (times.threads[tid],) = _read_usages(
-                    thread, {resource.RUSAGE_THREAD: offsets.threads.get(tid, Usage())}
-                )
-            times.processes[pid], times.children[pid] = _read_usages(
-                leader,
-                {
-                    resource.RUSAGE_SELF: offsets.processes.get(pid, Usage()),
-                    resource.RUSAGE_CHILDREN: offsets.children.get(pid, Usage()),
-                },
+                offset = offsets.threads.get(tid, Usage())
+                times.threads[tid] = _add_usage(thread.usage, _decode_time(thread.cpu_time), offset)
+            clock_ns = _decode_time(process.cpu_time)
+            times.processes[pid] = _add_usage(
+                process.usage, clock_ns, offsets.processes.get(pid, Usage())
+            )
+            times.children[pid] = _add_usage(
+                process.child_usage, clock_ns, offsets.children.get(pid, Usage())
             )
         return times
 
@@ -155,22 +154,9 @@ class CpuClocks:
         return self._offsets.processes.get(owner or pid, Usage())
 
 
-def _read_usages(thread: StoppedThread, offsets: dict[int, Usage]) -> list[Usage]:
-    """Return what the program would read for each RUSAGE_ constant in `offsets`."""
-    batch = CallBatch()
-    addresses = [batch.add_data(bytes(_USAGE.size)) for _ in offsets]
-    for selector, address in zip(offsets, addresses, strict=True):
-        batch.add_call(Call.GETRUSAGE, selector, address)
-    is_thread = resource.RUSAGE_THREAD in offsets
-    clock = time.CLOCK_THREAD_CPUTIME_ID if is_thread else time.CLOCK_PROCESS_CPUTIME_ID
-    clock_address = batch.add_data(bytes(_TIMESPEC.size))
-    batch.add_call(Call.CLOCK_GETTIME, clock, clock_address)
-    thread.run_batch(batch)
-    seconds, nanoseconds = _TIMESPEC.unpack(batch.get_data(clock_address, _TIMESPEC.size))
-    return [
-        _add_usage(batch.get_data(address, _USAGE.size), seconds * 10**9 + nanoseconds, offset)
-        for address, offset in zip(addresses, offsets.values(), strict=True)
-    ]
+def _decode_time(data: bytes) -> int:
+    seconds, nanoseconds = _TIMESPEC.unpack(data)
+    return int(seconds * 10**9 + nanoseconds)
 
 
 def _add_usage(data: bytes, clock_ns: int, offset: Usage) -> Usage:
@@ -180,7 +166,7 @@ def _add_usage(data: bytes, clock_ns: int, offset: Usage) -> Usage:
         values[0] * 10**6 + values[1] + offset.user_microseconds,
         values[2] * 10**6 + values[3] + offset.system_microseconds,
         max(values[4], offset.max_resident_kib),
-        tuple(map(sum, zip(values[5:], offset.counters, strict=True))),
+        tuple(map(operator.add, values[5:], offset.counters)),
     )
 
 

@@ -8,7 +8,7 @@ SQLite and ld.so do, would take the same file for another, or another for the sa
 import contextlib
 import os
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 
 import msgspec
 
@@ -53,9 +53,19 @@ class FileIdentities:
         self._files: dict[Identity, Identity] = {}
         self._saved_identities: set[Identity] = set()
 
-    def save(self, pids: Iterable[int], saved_directories: Iterable[str]) -> SavedIdentities:
+    def save(
+        self,
+        descriptors: Mapping[int, Iterable[int]],
+        saved_directories: Iterable[str],
+        mapped_paths: Iterable[tuple[int, bytes]],
+    ) -> SavedIdentities:
+        """`descriptors` has the numbers of each pid, and `mapped_paths` has devices and names."""
         root_device, files = read_file_identity(b"/").device, []
-        for path in dict.fromkeys(_list_paths(pids, saved_directories, root_device)):
+        paths = [*_list_paths(descriptors, saved_directories)]
+        for device, name in mapped_paths:
+            if device != root_device and name.startswith(b"/") and not name.endswith(b" (deleted)"):
+                paths.append(name)
+        for path in dict.fromkeys(paths):
             with contextlib.suppress(OSError):  # Such as the old name of an unlinked file.
                 device, inode, _ = read_file_identity(path)
                 if device != root_device:
@@ -126,17 +136,13 @@ class FileIdentities:
 
 
 def _list_paths(
-    pids: Iterable[int], saved_directories: Iterable[str], root_device: int
+    descriptors: Mapping[int, Iterable[int]], saved_directories: Iterable[str]
 ) -> Iterator[bytes]:
     yield from procfs.list_mount_points()
     for directory in saved_directories:
         for parent, directory_names, file_names in os.walk(os.fsencode(directory)):
             paths = (os.path.join(parent, name) for name in directory_names + file_names)
             yield from (path for path in paths if not os.path.islink(path))
-    for pid in pids:
+    for pid, numbers in descriptors.items():
         yield b"/proc/%d/cwd" % pid
-        yield from (b"/proc/%d/fd/%d" % (pid, number) for number in procfs.list_descriptors(pid))
-        for mapping in procfs.read_mappings(pid):
-            is_named = mapping.name.startswith(b"/") and not mapping.name.endswith(b" (deleted)")
-            if is_named and mapping.device != root_device:
-                yield mapping.name
+        yield from (b"/proc/%d/fd/%d" % (pid, number) for number in numbers)

@@ -4,7 +4,7 @@ import contextlib
 import errno
 import functools
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 import msgspec
 
@@ -20,6 +20,7 @@ from tideover.tracing.file_identities import (
     SavedIdentities,
 )
 from tideover.tracing.process_statistics import ProcessStatistics
+from tideover.tracing.queries import ProcessAnswers
 from tideover.tracing.signals import get_signal_number
 from tideover.tracing.socket_peers import PEER_CALLS, SavedPeers, SocketPeers
 from tideover.tracing.stopped import TracedTrees
@@ -56,12 +57,17 @@ class ObservedCalls:
         self._statistics, self._peers = ProcessStatistics(self.clocks), SocketPeers()
         self._scratch_directory = ""
 
-    def save(self, saved_directories: Iterable[str]) -> bytes:
-        processes = self._trees.processes
-        cpu_times = self.clocks.save(processes.values())
-        identities = self._identities.save(processes, saved_directories)
-        killed_pids = sorted(self.killed_pids & processes.keys())
-        start_times, peers = self._statistics.save(), self._peers.save(processes)
+    def save(
+        self,
+        saved_directories: Iterable[str],
+        answers: Mapping[int, ProcessAnswers],
+        mapped_paths: Iterable[tuple[int, bytes]],
+    ) -> bytes:
+        cpu_times = self.clocks.save(answers)
+        descriptors = {pid: item.descriptors for pid, item in answers.items()}
+        identities = self._identities.save(descriptors, saved_directories, mapped_paths)
+        killed_pids = sorted(self.killed_pids & answers.keys())
+        start_times, peers = self._statistics.save(), self._peers.save(descriptors)
         return msgspec.msgpack.encode(
             _SavedState(_STATE_VERSION, cpu_times, identities, killed_pids, start_times, peers)
         )

@@ -6,11 +6,11 @@ The supervisor creates those connections, and cannot give one the name of a remo
 import contextlib
 import os
 import socket
+import stat
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from ctypes import c_uint32, create_string_buffer, pointer
 
-from tideover.support import procfs
 from tideover.support.libc import Call, call_kernel, read_file_identity, read_memory, write_memory
 from tideover.tracing.arch import Registers
 from tideover.tracing.tracee import ExitHandler
@@ -31,11 +31,13 @@ class SocketPeers:
     def __init__(self) -> None:
         self._outputs: dict[int, dict[int, bytes]] = {}  # By the socket's inode.
 
-    def save(self, pids: Iterable[int]) -> SavedPeers:
+    def save(self, descriptors: Mapping[int, Iterable[int]]) -> SavedPeers:
         saved = []
-        for pid in pids:
-            for number in procfs.list_descriptors(pid):
-                # It fails for any other file, and for a socket without a connection.
+        for pid, numbers in descriptors.items():
+            for number in numbers:
+                if read_file_identity(b"/proc/%d/fd/%d" % (pid, number)).file_type != stat.S_IFSOCK:
+                    continue
+                # It fails for a socket without a connection.
                 with contextlib.suppress(OSError), open_socket(pid, number) as connection:
                     if connection.family == socket.AF_UNIX and connection.type != socket.SOCK_DGRAM:
                         outputs = self._outputs.get(os.fstat(connection.fileno()).st_ino)

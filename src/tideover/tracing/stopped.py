@@ -169,7 +169,7 @@ class StoppedThread:
         flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _MAP_NORESERVE | _MAP_FIXED_NOREPLACE
         protection = mmap.PROT_READ | mmap.PROT_WRITE
         self._run_call_at(address, Call.MMAP, (start, size, protection, flags, -1, 0))
-        code = arch.BATCH_CODE.ljust(PAGE_SIZE, b"\0") + read_library_code().memory
+        code = arch.BATCH_CODE.ljust(PAGE_SIZE, b"\0") + read_library_code()
         libc.write_memory(self.tid, start, code)
         protection = mmap.PROT_READ | mmap.PROT_EXEC
         self._run_call_at(address, Call.MPROTECT, (start, TABLE_ADDRESS - start, protection))

@@ -6,7 +6,7 @@ import signal
 import struct
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 
 from tideover.errors import ProgramError, RetryError
@@ -18,6 +18,7 @@ from tideover.tracing.arch import BATCH_SYSTEM_CALL_OFFSET, Registers
 from tideover.tracing.batch import CONTROL_ADDRESSES, CallBatch
 from tideover.tracing.observed_calls import SENDING_CALLS, ObservedCalls
 from tideover.tracing.ptrace import Event, Request
+from tideover.tracing.queries import ProcessAnswers
 from tideover.tracing.signals import SignalFilter, has_handler, is_fatal
 from tideover.tracing.statuses import StatusQueue
 from tideover.tracing.stopped import StoppedProcess, TracedTrees
@@ -224,9 +225,17 @@ class Tracer:
                 self._release(tracee)
         self._statuses.make_readable()
 
-    def save_state(self, saved_directories: Iterable[str]) -> bytes:
-        """Return the CPU times and the file identities of the frozen trees."""
-        return self._calls.save(saved_directories)
+    def save_state(
+        self,
+        saved_directories: Iterable[str],
+        answers: Mapping[int, ProcessAnswers],
+        mapped_paths: Iterable[tuple[int, bytes]],
+    ) -> bytes:
+        """Return the CPU times and the file identities of the frozen trees.
+
+        `mapped_paths` has the device and the name of each mapped file.
+        """
+        return self._calls.save(saved_directories, answers, mapped_paths)
 
     def restore_state(self, data: bytes, scratch_directory: str) -> None:
         """Continue `save_state`'s values, once all descriptors, mappings and files exist again.

@@ -16,7 +16,7 @@ from tideover.image.arch.x86_64 import (
     find_unsavable_registers,
     get_stack_pointer,
     is_layout_compatible,
-    read_permitted_components,
+    list_permitted_components,
     read_register_layout,
 )
 
@@ -36,6 +36,6 @@ __all__ = [
     "find_unsavable_registers",
     "get_stack_pointer",
     "is_layout_compatible",
-    "read_permitted_components",
+    "list_permitted_components",
     "read_register_layout",
 ]

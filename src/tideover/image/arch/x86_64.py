@@ -11,7 +11,7 @@ from tideover.image.errors import RestoreError
 from tideover.support.libc import PAGE_SIZE, Call, get_address
 from tideover.tracing.batch import CallBatch
 from tideover.tracing.context import ThreadContext
-from tideover.tracing.stopped import StoppedProcess, StoppedThread
+from tideover.tracing.stopped import StoppedProcess
 
 ARCHITECTURE = "x86_64"
 USER_END_ADDRESS = 0x7FFF_FFFF_F000
@@ -32,7 +32,7 @@ _USED_COMPONENTS = slice(512, 520)
 _LEGACY_COMPONENTS = 0b11
 _PROTECTION_KEYS, _TILE_DATA = 9, 18
 _COMPONENT_NAMES = {2: "AVX", 5: "AVX-512", 6: "AVX-512", 7: "AVX-512", 17: "AMX", 19: "APX"}
-_ARCH_GET_XCOMP_PERM, _ARCH_REQ_XCOMP_PERM = 0x1022, 0x1023
+_ARCH_REQ_XCOMP_PERM = 0x1023
 
 
 # In `struct sigcontext`: rsp, rip, eflags, the segment registers, 32 bytes, and the address of the
@@ -116,6 +116,8 @@ def read_register_layout() -> Layout:
 
 def find_unsavable_registers(state: bytes) -> str | None:
     """Name the registers of `state` that ptrace cannot set in a thread that never used them."""
+    if not _get_used_mask(state) >> _TILE_DATA & 1:
+        return None
     components = _list_used_components(state, read_register_layout())
     return "the AMX tile registers" if _TILE_DATA in components else None
 
@@ -138,18 +140,13 @@ def convert_extended_state(state: bytes, layout: Layout, template: bytes) -> byt
     return bytes(result)
 
 
-def read_permitted_components(thread: StoppedThread) -> list[int]:
-    """Return the XSAVE components that the process has requested. Linux 5.14 has no such call."""
-    batch = CallBatch()
-    address = batch.add_data(bytes(8))
-    batch.add_call(Call.ARCH_PRCTL, _ARCH_GET_XCOMP_PERM, address)
-    thread.run_batch(batch, check=False)
-    permitted_mask = int.from_bytes(batch.get_data(address, 8), "little")
+def list_permitted_components(permitted_mask: int) -> list[int]:
+    """Return the XSAVE components of `permitted_mask` that a process has to request."""
     return [_TILE_DATA] if permitted_mask >> _TILE_DATA & 1 else []
 
 
 def add_permission_calls(batch: CallBatch, components: list[int]) -> None:
-    """Request the result of `read_permitted_components` again."""
+    """Request the result of `list_permitted_components` again."""
     for component in components:
         if component not in read_register_layout():
             raise RestoreError("a process has the permission for AMX, which this CPU lacks")

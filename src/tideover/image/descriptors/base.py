@@ -1,5 +1,6 @@
 """What each kind of open file description implements."""
 
+import functools
 import os
 import re
 import select
@@ -7,6 +8,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+from tideover.image.files import InodeKey
 from tideover.image.records import DescriptionState
 from tideover.image.state import InspectedProcess, Inspection, Restoration
 from tideover.support.libc import Call, call_kernel
@@ -50,6 +52,15 @@ class DescriptorInspection(Inspection):
     """`descriptions` has those of all kinds, in the order of the image."""
 
     descriptions: list[OpenDescription]
+
+    @functools.cached_property
+    def streams(self) -> dict[InodeKey, list[tuple[str, int]]]:
+        """The items of the context's `named_descriptors`, by their inode."""
+        streams: dict[InodeKey, list[tuple[str, int]]] = {}
+        for name, descriptor in self.context.named_descriptors.items():
+            status = os.fstat(descriptor)
+            streams.setdefault((status.st_dev, status.st_ino), []).append((name, descriptor))
+        return streams
 
 
 @dataclass(frozen=True)

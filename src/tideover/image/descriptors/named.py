@@ -39,11 +39,10 @@ def restore_descriptions(
 def _find_stream(
     description: OpenDescription, inspection: DescriptorInspection
 ) -> NamedStream | None:
-    stream = None
-    for name, descriptor in inspection.context.named_descriptors.items():
+    status, stream = description.status, None
+    for name, descriptor in inspection.streams.get((status.st_dev, status.st_ino), ()):
         if description.is_same_as(os.getpid(), descriptor):
             return NamedStream(name)
-        is_pipe = stat.S_ISFIFO(description.status.st_mode)
-        if is_pipe and os.path.samestat(description.status, os.fstat(descriptor)):
+        if stat.S_ISFIFO(status.st_mode):
             stream = NamedStream(name, is_reopened=True)
     return stream

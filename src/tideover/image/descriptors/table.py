@@ -58,10 +58,7 @@ def save_descriptors(
 
 def _list_own_descriptors(process: InspectedProcess, inspection: Inspection) -> list[int]:
     """Return the descriptors below the runtime's, which has no pipe and no file of the mount."""
-    numbers, limit = (
-        procfs.list_descriptors(process.pid),
-        inspection.context.first_runtime_descriptor,
-    )
+    numbers, limit = process.answers.descriptors, inspection.context.first_runtime_descriptor
     for number in numbers:
         if number >= limit - 1:
             status = os.stat(f"/proc/{process.pid}/fd/{number}")

@@ -92,7 +92,8 @@ class Backlogs:
             data = _read_backlog(link) + self.pending.get(peer_rank, b"")
             if peer_rank in ranks:
                 indices = ranks.index(rank), ranks.index(peer_rank)
-                data += b"".join(_iterate_slots(link, data, layout, memory, *indices))
+                if _is_slot_filled(memory, layout, *indices, link.ring.read_count if link else 0):
+                    data += b"".join(_iterate_slots(link, data, layout, memory, *indices))
             if data:
                 backlogs[peer_rank] = data
         return backlogs
@@ -111,6 +112,19 @@ def _parse_header(data: bytes, offset: int) -> Header:
     return header
 
 
+def _locate_slot(layout: ChannelLayout, receiver: int, sender: int, count: int) -> int:
+    """Return the offset of the slot that follows `count` others in a ring."""
+    return layout.get_ring_offset(receiver, sender) + count % rings.SLOT_COUNT * rings.SLOT_SIZE
+
+
+def _is_slot_filled(
+    memory: mmap.mmap, layout: ChannelLayout, receiver: int, sender: int, count: int
+) -> bool:
+    """A header starts with its stamp."""
+    (stamp,) = struct.unpack_from("I", memory, _locate_slot(layout, receiver, sender, count))
+    return bool(stamp == count + 1 & rings.STAMP_MASK)
+
+
 def _iterate_slots(
     link: Link, backlog: bytes, layout: ChannelLayout, memory: mmap.mmap, receiver: int, sender: int
 ) -> Iterator[bytes]:
@@ -120,14 +134,10 @@ def _iterate_slots(
     while offset < len(backlog):
         offset += HEADER_SIZE + _parse_header(backlog, offset).size
     remaining_size, count = offset - len(backlog), link.ring.read_count if link else 0
-    while True:
-        start = (
-            layout.get_ring_offset(receiver, sender) + count % rings.SLOT_COUNT * rings.SLOT_SIZE
-        )
+    while _is_slot_filled(memory, layout, receiver, sender, count):
+        start = _locate_slot(layout, receiver, sender, count)
         slot, count = memory[start : start + rings.SLOT_SIZE], count + 1
         header = _parse_header(slot, 0)
-        if header.stamp != count & rings.STAMP_MASK:
-            return
         if not remaining_size:
             yield slot[:HEADER_SIZE]
             remaining_size = header.size

@@ -4,10 +4,13 @@ import struct
 from collections.abc import Sequence
 from typing import NamedTuple, Self
 
+from tideover.support.call_numbers import Call
+
 MACHINE = "x86_64"
 AUDIT_ARCHITECTURE = 0xC000003E  # AUDIT_ARCH_X86_64
 EXTENDED_STATE_NOTE = 0x202  # NT_X86_XSTATE
 RED_ZONE_BYTES = 128
+COMPONENT_PERMISSION_CALL = (Call.ARCH_PRCTL, 0x1022)  # ARCH_GET_XCOMP_PERM
 SYSTEM_CALL_INSTRUCTION = b"\x0f\x05"
 
 # Executes the 64-byte records (number, 6 arguments, result) at %rbx. A number from 4096 on is the

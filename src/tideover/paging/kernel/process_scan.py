@@ -1,0 +1,243 @@
+"""Reads a process's mappings, private pages and descriptors from /proc, as proc(5) describes them.
+
+In a frozen process this work, which grows with the memory, runs on that process's core.
+"""
+
+import errno
+import os
+
+from tideover.native.functions import allocate_on_stack, call_system, callback, native
+from tideover.native.structures import Array, Int64Array, Structure, UInt8, UInt16, get_size
+from tideover.paging.kernel.hashing import PAGE_BYTES
+from tideover.paging.kernel.system_calls import close_descriptor
+from tideover.support.address_space import RUNTIME_ADDRESSES
+from tideover.support.call_numbers import Call
+
+BUFFER_BYTES = 64 << 10
+PRIVATE_PAGES, GUARD_PAGES = 1, 2
+_OPENAT, _READ, _PREAD64 = int(Call.OPENAT), int(Call.READ), int(Call.PREAD64)
+_GETDENTS64, _FSTATFS = int(Call.GETDENTS64), int(Call.FSTATFS)
+_AT_FDCWD, _OPEN_FLAGS = -100, os.O_RDONLY
+_ENOBUFS, _ESRCH = errno.ENOBUFS, errno.ESRCH
+_RUNTIME_START, _RUNTIME_END = RUNTIME_ADDRESSES.start, RUNTIME_ADDRESSES.stop
+_NEWLINE, _SPACE, _ZERO, _NINE, _UPPER_A, _UPPER_Z, _LOWER_A, _SHARED = b"\n 09AZas"
+# The first 8 bytes of three lines of smaps.
+_ANONYMOUS_KEY, _SWAP_KEY, _FLAGS_KEY = (
+    int.from_bytes(key, "little") for key in (b"Anonymou", b"Swap:   ", b"VmFlags:")
+)
+_KEY_BYTES = 8
+# The last byte of an entry of the page map.
+_IS_PRESENT_OR_SWAPPED, _IS_FILE_PAGE, _IS_GUARD = 0xC0, 0x20, 0x04
+_SOCKFS_MAGIC, _ANON_INODE_FS_MAGIC, _STATFS_BYTES = 0x534F434B, 0x09041934, 120
+_RECORD_LENGTH_OFFSET, _NAME_OFFSET = 16, 19  # In struct linux_dirent64.
+
+
+class ByteArray(Array[UInt8]):
+    pass
+
+
+class LengthArray(Array[UInt16]):
+    pass
+
+
+class Output(Structure):
+    """`size` of the `capacity` bytes at `address` are used."""
+
+    address: int
+    capacity: int
+    size: int
+
+
+class _Mapping(Structure):
+    index: int
+    start: int
+    end: int
+    is_listed: bool
+    is_private: bool
+    anonymous_kib: int
+    swap_kib: int
+
+
+_MAPPING_BYTES = get_size(_Mapping)
+
+
+@native
+def _append_word(output: Output, value: int) -> None:
+    """A `size` beyond the capacity shows an overflow."""
+    if output.size + 8 <= output.capacity:
+        Int64Array(output.address + output.size)[0] = value
+    output.size += 8
+
+
+@native
+def _append_text(output: Output, text: ByteArray, terminator: int) -> None:
+    """Append the line at `text`, with `terminator` in place of its newline."""
+    index = 0
+    while True:
+        is_end = text[index] == _NEWLINE
+        if output.size < output.capacity:
+            ByteArray(output.address)[output.size] = terminator if is_end else text[index]
+        output.size += 1
+        index += 1
+        if is_end:
+            return
+
+
+@native
+def _parse_number(text: ByteArray, base: int) -> int:
+    """Parse lower-case digits up to the first character that precedes "0"."""
+    value = index = 0
+    while text[index] >= _ZERO:
+        value = value * base + text[index] - (_ZERO if text[index] <= _NINE else _LOWER_A - 10)
+        index += 1
+    return value
+
+
+@native
+def _skip_word(text: ByteArray) -> ByteArray:
+    """Return the text after a run of characters from "0" on, and the separators that follow."""
+    index = 0
+    while text[index] >= _ZERO:
+        index += 1
+    index += 1
+    while text[index] == _SPACE:
+        index += 1
+    return ByteArray(text + index)
+
+
+@native
+def _append_range(ranges: Output, mapping: _Mapping, kind: int, start: int, end: int) -> None:
+    if kind:
+        _append_word(ranges, mapping.index)
+        _append_word(ranges, kind)
+        _append_word(ranges, start)
+        _append_word(ranges, end)
+
+
+@native
+def _scan_pages(page_map: int, mapping: _Mapping, entries: ByteArray, ranges: Output) -> int:
+    """Append the ranges of `mapping` that no file provides, and its guard ranges."""
+    if mapping.anonymous_kib << 10 == mapping.end - mapping.start:
+        _append_range(ranges, mapping, PRIVATE_PAGES, mapping.start, mapping.end)
+        return 0
+    kind, start, address = 0, mapping.start, mapping.start
+    while address < mapping.end:
+        size = min(BUFFER_BYTES, (mapping.end - address) // PAGE_BYTES * 8)
+        result = call_system(_PREAD64, page_map, entries, size, address // PAGE_BYTES * 8, 0, 0)
+        if result != size:
+            return result if result < 0 else -_ESRCH
+        for offset in range(7, size, 8):
+            flags, page_kind = entries[offset], 0
+            if flags & _IS_GUARD:
+                page_kind = GUARD_PAGES
+            elif flags & _IS_PRESENT_OR_SWAPPED and not flags & _IS_FILE_PAGE:
+                page_kind = PRIVATE_PAGES
+            if page_kind != kind:
+                _append_range(ranges, mapping, kind, start, address)
+                kind, start = page_kind, address
+            address += PAGE_BYTES
+    _append_range(ranges, mapping, kind, start, address)
+    return 0
+
+
+@native
+def _handle_line(line: ByteArray, mapping: _Mapping, text: Output) -> bool:
+    """Return whether `line` is the last one of a listed mapping."""
+    key = Int64Array(line)[0]
+    if not _UPPER_A <= line[0] <= _UPPER_Z:
+        mapping.start, mapping.end = _parse_number(line, 16), _parse_number(_skip_word(line), 16)
+        mapping.is_private = _skip_word(_skip_word(line))[3] != _SHARED
+        mapping.is_listed = (
+            mapping.start >= 0 and not _RUNTIME_START <= mapping.start < _RUNTIME_END
+        )
+        if mapping.is_listed:
+            mapping.index += 1
+            _append_text(text, line, 0)
+    elif key == _ANONYMOUS_KEY:
+        mapping.anonymous_kib = _parse_number(_skip_word(line), 10)
+    elif key == _SWAP_KEY:
+        mapping.swap_kib = _parse_number(_skip_word(line), 10)
+    elif key == _FLAGS_KEY and mapping.is_listed:
+        _append_text(text, ByteArray(line + _KEY_BYTES), _NEWLINE)
+        return True
+    return False
+
+
+@native
+def _scan_mappings(
+    smaps: int, page_map: int, buffer: ByteArray, text: Output, ranges: Output
+) -> int:
+    mapping, size = _Mapping(allocate_on_stack(_MAPPING_BYTES)), 0
+    mapping.index = -1
+    while True:
+        result = call_system(_READ, smaps, buffer + size, BUFFER_BYTES - _KEY_BYTES - size, 0, 0, 0)
+        if result <= 0:
+            return result if result or not size else -_ENOBUFS
+        size, start = size + result, 0
+        for index in range(size):
+            if buffer[index] == _NEWLINE:
+                is_last = _handle_line(ByteArray(buffer + start), mapping, text)
+                start = index + 1
+                if is_last and mapping.is_private and mapping.anonymous_kib + mapping.swap_kib:
+                    result = _scan_pages(
+                        page_map, mapping, ByteArray(buffer + BUFFER_BYTES), ranges
+                    )
+                    if result:
+                        return result
+        remainder = 0
+        while start + remainder < size and buffer[start + remainder]:  # No call of memmove(3).
+            buffer[remainder] = buffer[start + remainder]
+            remainder += 1
+        size = remainder
+
+
+@callback
+def scan_memory(
+    smaps_path: int, page_map_path: int, buffer: ByteArray, text: Output, ranges: Output
+) -> int:
+    """Describe the mappings outside the runtime's and the kernel's addresses.
+
+    Args:
+        buffer: Twice `BUFFER_BYTES`.
+        text: Gets for each mapping its line of `maps`, a zero byte, its `VmFlags` and a newline.
+        ranges: Gets for each range of pages its mapping's index, its kind, its start and its end.
+    """
+    smaps = call_system(_OPENAT, _AT_FDCWD, smaps_path, _OPEN_FLAGS, 0, 0, 0)
+    page_map = call_system(_OPENAT, _AT_FDCWD, page_map_path, _OPEN_FLAGS, 0, 0, 0)
+    result = min(smaps, page_map)
+    if result >= 0:
+        result = _scan_mappings(smaps, page_map, buffer, text, ranges)
+    close_descriptor(smaps)
+    close_descriptor(page_map)
+    if text.size > text.capacity or ranges.size > ranges.capacity:
+        return -_ENOBUFS
+    return result
+
+
+@native
+def _has_runtime_type(descriptor: int) -> bool:
+    status = Int64Array(allocate_on_stack(_STATFS_BYTES))
+    if call_system(_FSTATFS, descriptor, status, 0, 0, 0, 0):
+        return False
+    return status[0] == _SOCKFS_MAGIC or status[0] == _ANON_INODE_FS_MAGIC
+
+
+@callback
+def list_own_descriptors(path: int, first_runtime_number: int, buffer: int, numbers: Output) -> int:
+    """List /proc/self/fd, but no socket or anonymous inode from `first_runtime_number` on."""
+    directory = call_system(_OPENAT, _AT_FDCWD, path, _OPEN_FLAGS, 0, 0, 0)
+    if directory < 0:
+        return directory
+    while True:
+        size, offset = call_system(_GETDENTS64, directory, buffer, BUFFER_BYTES, 0, 0, 0), 0
+        if size <= 0:
+            break
+        while offset < size:
+            name = ByteArray(buffer + offset + _NAME_OFFSET)
+            number = _parse_number(name, 10)
+            is_listed = name[0] >= _ZERO and number != directory
+            if is_listed and (number < first_runtime_number or not _has_runtime_type(number)):
+                _append_word(numbers, number)
+            offset += LengthArray(buffer + offset + _RECORD_LENGTH_OFFSET)[0]
+    close_descriptor(directory)
+    return -_ENOBUFS if numbers.size > numbers.capacity else size
