@@ -117,8 +117,10 @@ class NodeResources:
 
     def _get_own_bundle_bytes(self) -> int:
         cache = self._context.cache
-        bundles = map(cache.list_complete, cache.local_groups)
-        return sum(max((item.count_bytes() for item in items), default=0) for items in bundles)
+        return sum(
+            max((item.pages.state_bytes + sum(item.byte_counts) for item in bundles), default=0)
+            for bundles in map(cache.list_complete, cache.local_groups)
+        )
 
     def _measure_budget(self) -> int:
         """The pool calls this in a thread, while it allocates nothing."""

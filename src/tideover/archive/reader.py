@@ -221,20 +221,24 @@ class CheckpointReader:
         if not self.read_entries(group)[index].page_count:
             return reader
         digests = np.frombuffer(reader.digests, f"V{DIGEST_BYTES}")
-        positions = np.flatnonzero(digests != np.void(ZERO_DIGEST))
+        _, first_uses, distinct_indices = np.unique(digests, return_index=True, return_inverse=True)
+        positions = np.sort(first_uses[digests[first_uses] != np.void(ZERO_DIGEST)])
+        sources = first_uses[distinct_indices]
         pages = np.zeros((len(digests), PAGE_BYTES), np.uint8)
 
         def accept_pages(start: int, data: memoryview) -> bool:
             selected = positions[start : start + len(data) // PAGE_BYTES]
             pages[selected] = np.frombuffer(data, np.uint8).reshape(-1, PAGE_BYTES)
-            return hash_pages(get_address(data), len(selected)) == digests[selected].tobytes()
+            return hash_pages(get_address(data), len(selected)) == bytes(digests[selected])
 
         key, buffer = (self.commit.checkpoint_id, group), memoryview(bytearray(PART_BYTES))
         try:
             self._checkpoints.download_pages(key, index, len(positions), buffer, accept_pages)
         except CorruptDataError as error:
             raise self._explain_error(error) from error
-        return PageReader(section, lambda start, count: pages[start : start + count].ravel().data)
+        return PageReader(
+            section, lambda start, count: pages[sources[start : start + count]].ravel().data
+        )
 
     def _read_group(self, group: int) -> tuple[PieceReader, Image]:
         piece = self._open_piece(group, 0)

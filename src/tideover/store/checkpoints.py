@@ -79,7 +79,7 @@ class CheckpointStore:
     def upload_pages(
         self, key: BundleKey, index: int, parts: Iterable[memoryview], page_count: int
     ) -> None:
-        """Write the pages of a piece that are not zero, in the order of their digests."""
+        """Write a piece's distinct pages that are not zero, in the order of their first uses."""
         self._store.put_stream(
             self._get_pages_key(key, index), parts, byte_count=page_count * PAGE_SIZE
         )

@@ -4,17 +4,17 @@ from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 
-from tideover.agent.cache.page_index import ZERO_PAGE_ID, Digests, PageIds, PageIndex
-from tideover.checkpoint.pages import PageReader
+from tideover.agent.cache.page_index import Digests, PageIds, PageIndex, Positions
+from tideover.checkpoint.pages import PAGE_BYTES, ZERO_DIGEST, PageReader
 from tideover.checkpoint.piece import find_section
-from tideover.paging.slots import MISSING
 
 MIN_BATCH_PAGES = 256
 MAX_BATCH_PAGES = 4096
 # Streams take batches from one queue, so each should get several.
 BATCHES_PER_SHARE = 4
+_ZERO_WORD = np.frombuffer(ZERO_DIGEST, np.int64)[0]
 
-Batch = tuple[int, PageIds]
+Batch = tuple[int, Positions]
 """The index of a piece, and indices of digests in it."""
 
 
@@ -32,7 +32,15 @@ def get_page_digests(piece: memoryview) -> Digests:
     return np.frombuffer(reader.digests if reader else b"", np.int64).reshape(-1, 2)
 
 
-def split_batches(selections: Sequence[PageIds], share_count: int) -> list[Batch]:
+def count_page_runs(piece: memoryview) -> int:
+    """Return how many of the piece's pages are neither zero nor equal to the preceding one."""
+    words = get_page_digests(piece)[:, 0]
+    is_counted = words != _ZERO_WORD
+    is_counted[1:] &= words[1:] != words[:-1]
+    return int(np.count_nonzero(is_counted))
+
+
+def split_batches(selections: Sequence[Positions], share_count: int) -> list[Batch]:
     """Divide the digest indices of each piece, for `share_count` threads."""
     size = sum(map(len, selections)) // (BATCHES_PER_SHARE * share_count)
     size = min(max(size, MIN_BATCH_PAGES), MAX_BATCH_PAGES)
@@ -48,12 +56,14 @@ class BundlePages:
 
     Attributes:
         ids: By piece, the page id of each digest.
+        state_bytes: The size of the pages that are not zero, repeated or not.
         changed_count: The pages that the bundle's capture has copied, or None if it had no base.
     """
 
     def __init__(self, index: PageIndex) -> None:
         self.ids: list[PageIds] = []
         self.changed_count: int | None = None
+        self.state_bytes = 0
         self.owner_count = 1
         self._index = index
 
@@ -61,27 +71,19 @@ class BundlePages:
         """Refer to the pages of verified pieces. Blocks."""
         for piece in pieces:
             self.ids.append(self._index.add_references(get_page_digests(piece)))
+            self.state_bytes += int(np.count_nonzero(self.ids[-1])) * PAGE_BYTES
 
-    def count_pages(self, piece_index: int) -> int:
-        """Return how many pages of a piece are not zero."""
-        return int(np.count_nonzero(self.ids[piece_index] != ZERO_PAGE_ID))
+    def select_stored(self, piece_index: int) -> Positions:
+        """Return the digest indices of a piece's distinct pages that are not zero."""
+        return self._index.select_distinct([self.ids[piece_index]])[0]
 
-    def select_missing(self) -> list[PageIds]:
+    def select_missing(self) -> list[Positions]:
         """Like `select_distinct`, for the pages that the node lacks. Blocks."""
-        return self.select_distinct(self._index.get_locations(ids) == MISSING for ids in self.ids)
+        return self._index.select_distinct(self.ids, is_missing_only=True)
 
-    def select_distinct(self, masks: Iterable[np.ndarray] | None = None) -> list[PageIds]:
-        """Return by piece one digest index for each distinct page in `masks` that is not zero."""
-        masks = (ids != ZERO_PAGE_ID for ids in self.ids) if masks is None else masks
-        id_count = max((int(ids.max(initial=0)) for ids in self.ids), default=0) + 1
-        positions, selections = np.zeros(id_count, np.int32), []
-        for ids, mask in zip(self.ids, masks, strict=True):
-            indices = np.flatnonzero(mask).astype(np.int32)
-            indices = indices[positions[ids[indices]] == 0]  # Not in an earlier piece.
-            selected_ids = ids[indices]
-            positions[selected_ids] = indices + 1
-            selections.append(indices[positions[selected_ids] == indices + 1])
-        return selections
+    def select_distinct(self) -> list[Positions]:
+        """Return by piece one digest index for each of the bundle's pages that is not zero."""
+        return self._index.select_distinct(self.ids)
 
     def iterate_ids(self, max_count: int) -> Iterator[PageIds]:
         """Yield all page ids, at most `max_count` at a time."""

@@ -13,14 +13,13 @@ from tideover.agent.cache.buffers import Buffer, BufferPool, CacheError
 from tideover.agent.cache.bundle_pages import (
     Batch,
     BundlePages,
+    count_page_runs,
     get_page_digests,
-    open_page_section,
     split_batches,
 )
 from tideover.agent.cache.cores import RankCores
 from tideover.agent.cache.page_store import PageStore
 from tideover.agent.cache.staging import Staging
-from tideover.checkpoint.pages import ZERO_PAGE
 from tideover.paging.slots import PAGE_BYTES
 from tideover.protocol import events
 from tideover.protocol.identifiers import BundleKey
@@ -73,14 +72,11 @@ class Bundle:
         """Return the bytes of each piece."""
         return list(map(self.get_view, range(len(self.buffers))))
 
-    def count_bytes(self) -> int:
-        """Return the size of the pieces and of their pages, as if the node shared none."""
+    def count_stored_bytes(self) -> int:
+        """Return the size in the store, or an upper bound until the bundle is hashed."""
         if self.entries.done():
             return sum(entry.total_bytes for entry in self.entries.result())
-        readers = filter(None, map(open_page_section, self.list_views()))
-        sequences = (np.frombuffer(reader.sequence, np.uint32) for reader in readers)
-        page_count = sum(int(np.count_nonzero(item != ZERO_PAGE)) for item in sequences)
-        return sum(self.byte_counts) + page_count * PAGE_BYTES
+        return sum(self.byte_counts) + sum(map(count_page_runs, self.list_views())) * PAGE_BYTES
 
 
 class BundleCache:
@@ -122,10 +118,10 @@ class BundleCache:
             self.transfer_count -= 1
             self.active_at = time.monotonic()
 
-    def note_fetch(self, group: int, bundle_bytes: int) -> None:
+    def note_fetch(self, group: int, pages: BundlePages) -> None:
         """Leave the memory to the ranks that a load of the bundle would create."""
         if group in self.local_groups or not self.local_groups:
-            self.pool.set_own_bundle_bytes(max(self.pool.own_bundle_bytes, bundle_bytes))
+            self.pool.set_own_bundle_bytes(max(self.pool.own_bundle_bytes, pages.state_bytes))
 
     async def reserve_slots(self, page_count: int) -> None:
         """Grow the memory file on all cores, until it has `page_count` free slots."""
@@ -205,7 +201,7 @@ class BundleCache:
             if bundle.staging:
                 with contextlib.suppress(CacheError):  # Then its pages are missing.
                     bundle.staging.adopt_pages(views, pages)
-            return list(map(pages.count_pages, range(len(views))))
+            return [len(pages.select_stored(index)) for index in range(len(views))]
 
         with self.count_transfer():
             page_counts = await run_in_thread(index_pages)

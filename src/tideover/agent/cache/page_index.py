@@ -4,7 +4,7 @@ import contextlib
 import itertools
 import threading
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -19,6 +19,7 @@ from tideover.paging.slots import DISK_SLOT, MISSING, ZEROS
 Digests = NDArray[np.int64]
 """Two words for each page."""
 PageIds = NDArray[np.int32]
+Positions = NDArray[np.int32]
 Locations = NDArray[np.int64]
 Extents = NDArray[np.uint32]
 """A first slot and a page count for each extent."""
@@ -150,6 +151,18 @@ class PageIndex:
         """Return which pages have had more than one reference."""
         with self._lock:
             return self._arrays["shared_flags"].take(ids)
+
+    def select_distinct(
+        self, id_arrays: Iterable[PageIds], *, is_missing_only: bool = False
+    ) -> list[Positions]:
+        """Return for each array where a page that is not zero occurs first among all of them."""
+        seen_bits, selections = np.zeros(self._state.id_count // 8 + 1, np.uint8), []
+        for ids in id_arrays:
+            positions = np.empty(len(ids), np.int32)
+            locations = self.get_locations(ids) if is_missing_only else 0
+            arguments = (ids, locations, len(ids), seen_bits, positions)
+            selections.append(positions[: call_native(store_index.select_first_uses, *arguments)])
+        return selections
 
     def has_pages(self, ids: PageIds) -> bool:
         """Return whether no page is missing."""

@@ -76,7 +76,6 @@ class PeerFetch:
             verify_entries(layout.entries)
             self.pages.changed_count = layout.changed_count
             bundle_bytes = sum(entry.total_bytes for entry in layout.entries)
-            self._context.cache.note_fetch(self._key[1], bundle_bytes)
             capacity = sum(get_capacity(entry.byte_count) for entry in layout.entries)
             check_replica_room(self._context, self, self._key[1], capacity)
             share_count = self._context.cache.cores.choose_share_count()
@@ -199,6 +198,7 @@ class PeerFetch:
                 self._receive_pages(connection, *ordered, scratch)
 
         selections = await run_in_thread(select_missing)
+        context.cache.note_fetch(self._key[1], self.pages)
         missing_count = sum(map(len, selections))
         check_replica_room(context, self, self._key[1], piece_bytes + missing_count * PAGE_BYTES)
         if missing_count > store.memory_room_slots:

@@ -10,7 +10,6 @@ import numpy as np
 from tideover.agent.cache.buffers import Buffer
 from tideover.agent.cache.bundle_pages import BundlePages, get_page_digests
 from tideover.agent.cache.bundles import Bundle, split_indices
-from tideover.agent.cache.page_index import ZERO_PAGE_ID
 from tideover.agent.cache.page_store import create_scratch
 from tideover.agent.context import NodeContext
 from tideover.errors import CorruptDataError, StoreError
@@ -69,11 +68,11 @@ class StoreFetch:
         # A corrupt size must not reach the allocator.
         entries = await run_in_thread(self._checkpoints.read_index, self._key, verify_entries)
         sizes = [entry.total_bytes for entry in entries]
-        self._context.cache.note_fetch(self._key[1], sum(sizes))
         shares = split_indices(sizes, STREAM_COUNT)
         await gather_all(run_in_thread(self._download, share, entries) for share in shares)
         views = [self.buffers[index].view[: item.byte_count] for index, item in enumerate(entries)]
         await run_in_thread(self.pages.add_pieces, views)
+        self._context.cache.note_fetch(self._key[1], self.pages)
 
         def download_pages(indices: Sequence[int]) -> None:
             for index in indices:
@@ -92,8 +91,8 @@ class StoreFetch:
             )
 
     def _download_pages(self, index: int, piece: memoryview) -> None:
-        store, ids = self._context.cache.page_store, self.pages.ids[index]
-        digests, ids = get_page_digests(piece)[ids != ZERO_PAGE_ID], ids[ids != ZERO_PAGE_ID]
+        store, stored = self._context.cache.page_store, self.pages.select_stored(index)
+        digests, ids = get_page_digests(piece)[stored], self.pages.ids[index][stored]
 
         def accept_pages(start: int, data: memoryview) -> bool:
             self._pace(len(data))
@@ -158,7 +157,7 @@ class Upload:
 
     def __init__(self, context: NodeContext, bundle: Bundle, flush_bucket: TokenBucket) -> None:
         self._context = context
-        self.meter = UploadMeter(bundle.count_bytes())
+        self.meter = UploadMeter(bundle.count_stored_bytes())
         self._checkpoints = CheckpointStore(context.store, context.job_id)
         self._bundle = bundle
         self._flush_bucket = flush_bucket
@@ -202,7 +201,7 @@ class Upload:
     def _upload_pages(self, index: int) -> None:
         bundle, store = self._bundle, self._context.cache.page_store
         ids, digests = bundle.pages.ids[index], get_page_digests(bundle.get_view(index))
-        positions = np.flatnonzero(ids != ZERO_PAGE_ID)
+        positions = bundle.pages.select_stored(index)
         pace = self._create_pace(len(positions) * PAGE_BYTES)
 
         def iterate_parts() -> Iterator[memoryview]:

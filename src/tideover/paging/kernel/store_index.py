@@ -207,6 +207,26 @@ def release_locations(index: Index, locations: Int64Array, count: int) -> int:
 
 
 @callback
+def select_first_uses(
+    ids: Int32Array, locations: Int64Array, count: int, seen_bits: FlagArray, positions: Int32Array
+) -> int:
+    """Write the position of each id that is neither 0 nor seen yet, and return their number.
+
+    With `locations`, which has one for each position, skip the pages that are not missing.
+    """
+    selected_count = 0
+    for position in range(count):
+        page_id = ids[position]
+        if page_id == 0 or (locations and locations[position] != MISSING):
+            continue
+        if not seen_bits[page_id >> 3] & 1 << (page_id & 7):
+            seen_bits[page_id >> 3] |= 1 << (page_id & 7)
+            positions[selected_count] = position
+            selected_count += 1
+    return selected_count
+
+
+@callback
 def take_extents(
     tier: Tier, flag: int, page_count: int, min_run_pages: int, extents: ExtentArray
 ) -> int:
