@@ -164,8 +164,11 @@ def test_partitions_give_the_findings_of_the_whole_log(
 ):
     monkeypatch.setattr(log_scan, "PARTITION_BYTES", 1000)
     monkeypatch.setattr(log_scan, "MAX_PROCESS_COUNT", 1)
+    # Only a group that moves is held, and resumes within its generation.
+    moves = [entry for entry in world.entries if type(entry) is history.TakeoverFinished]
+    group = moves[0].group if promise == "P5" else 2
     entries = [
-        replace(entry, **changes) if type(entry) is entry_type and entry.group == 2 else entry
+        replace(entry, **changes) if type(entry) is entry_type and entry.group == group else entry
         for entry in world.entries
     ]
     write_job(tmp_path, world.store.records, entries)

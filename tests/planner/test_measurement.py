@@ -39,7 +39,11 @@ def test_costs_and_reclaims_are_recovered_from_the_log(time_spread):
         transfer_seconds=1.5,
         setup_seconds=2.0,
         boot_seconds=6.0,
-        settings={"checkpoint_interval_seconds": 15.0, "store_interval_seconds": 50.0},
+        settings={
+            "checkpoint_interval_seconds": 15.0,
+            "store_interval_seconds": 50.0,
+            "uses_shadows": False,
+        },
         faults=(
             Fault(30, "reclaim", "node-1", 25),
             Fault(70, "kill", "node-2"),

@@ -149,6 +149,28 @@ class ScriptedJob:
         self.run_round()
         return cut.checkpoint_id
 
+    def capture_switch(self, step):
+        """Have every routed instance answer the freeze, and the moving ones save."""
+        cut_id, position = self.directives["node-0"].cut.cut_id, Position(step, None, False)
+        self.report_routed_instances(cut=CutReport(cut_id, position=position))
+        self.run_round()
+        cut = self.directives["node-0"].cut
+        for group in cut.moving_groups:
+            node_id, summary = (
+                self.plan.routes[group].node_id,
+                create_summary(cut.checkpoint_id, step),
+            )
+            instances = (
+                replace(item, phase="held", position=cut.checkpoint_id, capture=summary)
+                if item.group == group
+                else item
+                for item in self.states[node_id].instances
+            )
+            self.report(node_id, instances=tuple(instances))
+            self.report_bundle(node_id, (cut.checkpoint_id, group))
+        self.run_round()
+        return cut.checkpoint_id
+
     def report_routed_instances(self, **changes):
         for node_id in {route.node_id for route in self.plan.routes}:
             instances = (replace(item, **changes) for item in self.states[node_id].instances)

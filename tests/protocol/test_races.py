@@ -40,6 +40,12 @@ def finish_restore(job, position=COMMIT_ID):
     assert job.plan.header.state == "running"
 
 
+def finish_preload(job, node_id):
+    assert job.directives[node_id].instances[-1].position == COMMIT_ID
+    job.report_instance(node_id, phase="held", position=COMMIT_ID, generation=None)
+    job.run_rounds(2 * MEASUREMENTS.transfer_seconds)
+
+
 @pytest.mark.parametrize("has_current_generation", [False, True])
 def test_instance_that_returns_from_a_partition_becomes_a_ready_standby(has_current_generation):
     job = ScriptedJob(pack_delay_seconds=1.0)
@@ -52,9 +58,10 @@ def test_instance_that_returns_from_a_partition_becomes_a_ready_standby(has_curr
     instance = replace(stale_state.instances[0], generation=generation)
     job.join("node-3", replace(stale_state, instances=(instance,)))
     job.run_round()
-    hold_id = job.capture_cut(20)
+    finish_preload(job, "node-3")
+    switch_id = job.capture_switch(20)
     assert job.directives["node-0"].cut.is_hold
-    assert (hold_id, 3) in [order.key for order in job.directives["node-3"].fetches]
+    assert (switch_id, 3) in [order.key for order in job.directives["node-3"].fetches]
 
 
 def test_takeover_continues_across_a_delegation():
@@ -64,6 +71,7 @@ def test_takeover_continues_across_a_delegation():
     job.run_round()
     job.report_instance("spare", phase="held", position=LAUNCH_ID)
     job.run_round()
+    finish_preload(job, "spare")
     (order,) = job.directives["spare"].instances
     job.report_notice("node-0", 600)
     job.run_round()

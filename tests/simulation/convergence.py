@@ -53,6 +53,8 @@ class Convergence:
                 route = host.routes[instance.group]
                 if route is None or route.instance_id != instance.id:
                     yield f"the standby {instance.id} remains", MAX_MOVE_SECONDS
+                if instance.shadow.log_id or instance.links.paused_groups:
+                    yield f"{instance.id} keeps a log or a paused link", MAX_MOVE_SECONDS
             if len(host.instances) > 1 and not all(item.instances for item in usable_hosts):
                 yield f"{host.id} has two groups beside an idle node", MAX_MOVE_SECONDS
         # A node counts from the time at which it has joined.

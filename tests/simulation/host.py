@@ -9,12 +9,13 @@ from tests.simulation.links import Link
 from tests.simulation.ranks import Instance
 from tideover.agent.cache.store_transfer import MAX_IN_FLIGHT_BYTES, MIN_MEASURED_SHARE
 from tideover.protocol import events, history, instructions
-from tideover.protocol.messages import Measurements, NodeDescription, Plan, PlanUpdate
+from tideover.protocol.messages import Directive, Measurements, NodeDescription, Plan, PlanUpdate
 from tideover.protocol.node import Node
 from tideover.protocol.store_probe import MIN_FAILURE_COUNT
 
 # The share of a bundle that `UploadMeter` assumes to be in flight, for 40 GB.
 IN_FLIGHT_SHARE = MAX_IN_FLIGHT_BYTES / 40e9
+MISPREDICTED_SHARE = 0.01
 
 
 class Host:
@@ -43,6 +44,7 @@ class Host:
         self.outbound = Link(lambda: self._get_link_seconds(self._is_outbound_slow()))
         self._operations = {}
         self._upload_flows = {}
+        self._pull_callbacks = {}
         self._store_error_time = -math.inf
         self._deferred_calls = []
         self._is_poll_scheduled = self._is_poll_timer_set = False
@@ -101,6 +103,19 @@ class Host:
         self.cache[key] = bundle
         self.deliver(event)
         self.call_later(self.world.draw(0.02), self._report_digest, key)
+
+    def start_pull(self, instance_id, source, key, has_predicted, finish):
+        """Call `finish` with the bundle, or with None. Only the missing pages cross the link."""
+        share = MISPREDICTED_SHARE if has_predicted else self._get_missing_share(key[1])
+        deadline = self.world.now + self.world.parameters.failure_timeout_seconds
+        delay, self._pull_callbacks[instance_id] = self._get_transfer_delay(source, share), finish
+        arguments = (self.world.hosts[source.node_id], key, deadline)
+        self._start_operation("pull", instance_id, delay, self._pull, *arguments, share=share)
+
+    def cancel_pull(self, instance_id):
+        if finish := self._pull_callbacks.pop(instance_id, None):
+            self._cancel_operation("pull", instance_id)
+            finish(None)
 
     def report_corruption(self, key):
         if key in self.corrupt_keys and key in self.cache:
@@ -170,6 +185,8 @@ class Host:
     def _send(self, order):
         if isinstance(order.message, Plan | PlanUpdate):
             self.world.invariants.observe_plan(order.message.header)
+        elif isinstance(order.message, Directive) and order.message.cut:
+            self.world.invariants.observe_cut(order.message.cut)
         if endpoint := self.endpoints.get(order.connection_id):
             endpoint.send(order.message)
 
@@ -238,6 +255,7 @@ class Host:
 
     def _stop_instance(self, order):
         self.instances.pop(order.instance_id).stop()
+        self.cancel_pull(order.instance_id)
         if order.saves_evidence:
             event = events.EvidenceSaved(order.instance_id)
             self.call_later(self.world.scenario.upload_seconds, self.deliver, event)
@@ -247,10 +265,10 @@ class Host:
         if instance.is_alive:
             instance.execute(order)
 
-    def _start_operation(self, kind, key, delay, attempt, *arguments):
+    def _start_operation(self, kind, key, delay, attempt, *arguments, share=1.0):
         """Call `attempt` after `delay`, and again while it returns False.
 
-        A tuple of links as `delay` stands for the time in which a bundle crosses them.
+        A tuple of links as `delay` stands for the time in which `share` of a bundle crosses them.
         """
         token = self._operations[kind, key] = object()
 
@@ -266,7 +284,7 @@ class Host:
                 del self._operations[kind, key]
 
         if isinstance(delay, tuple):
-            flow = self.world.flows.start_flow(delay, is_active, lambda: self.run(run))
+            flow = self.world.flows.start_flow(delay, is_active, lambda: self.run(run), share)
             if kind == "upload":
                 self._upload_flows[key] = flow
         else:
@@ -293,23 +311,35 @@ class Host:
         return link, self.world.store.bandwidth
 
     def _start_fetch(self, order):
+        share = self._get_missing_share(order.key[1])
+        delay = self._get_transfer_delay(order.source, share)
+        deadline = self.world.now + self.world.parameters.failure_timeout_seconds
+        self._start_operation("fetch", order.key, delay, self._fetch, order, deadline, share=share)
+
+    def _get_transfer_delay(self, source, share):
         scenario = self.world.scenario
-        source_id, seconds = (
-            order.source and order.source.node_id,
-            self.inbound.get_bundle_seconds(),
-        )
+        source_id, seconds = source and source.node_id, self.inbound.get_bundle_seconds()
         if {(source_id, self.id), (source_id, None)}.intersection(scenario.slow_paths):
             seconds *= scenario.slow_link_factor
-        if order.source is None and self.world.scenario.store_bundle_seconds is not None:
-            delay = self._list_store_links(self.inbound)
-        elif scenario.is_link_shared and order.source is not None:
-            delay = (self.world.hosts[source_id].outbound, self.inbound)
-            if (source_id, self.id) in scenario.slow_paths:
-                delay += (Link(lambda: seconds),)
-        else:
-            delay = self.world.draw(seconds)
-        deadline = self.world.now + self.world.parameters.failure_timeout_seconds
-        self._start_operation("fetch", order.key, delay, self._fetch, order, deadline)
+        if source is None and scenario.store_bundle_seconds is not None:
+            return self._list_store_links(self.inbound)
+        if not scenario.is_link_shared or source is None:
+            return self.world.draw(share * seconds)
+        links = (self.world.hosts[source_id].outbound, self.inbound)
+        is_path_slow = (source_id, self.id) in scenario.slow_paths
+        return (*links, Link(lambda: seconds)) if is_path_slow else links
+
+    def _get_missing_share(self, group):
+        has_copy = any(key[1] == group for key in self.cache)
+        return self.world.scenario.changed_share if has_copy else 1.0
+
+    def _pull(self, instance_id, source, key, deadline):
+        is_reachable = self.world.network.can_exchange(self.id, source.id) and source.is_alive
+        if (not is_reachable or source.pause_count) and self.world.now < deadline:
+            return False
+        is_valid = is_reachable and not source.pause_count and key not in source.corrupt_keys
+        self._pull_callbacks.pop(instance_id)(source.cache.get(key) if is_valid else None)
+        return True
 
     def _fetch(self, key, order, deadline):
         if order.source is None:
@@ -415,12 +445,15 @@ _HANDLERS = {
     instructions.SetLimit: Host._command_instance,
     instructions.AwaitBoundary: Host._command_instance,
     instructions.Freeze: Host._command_instance,
+    instructions.PauseLinks: Host._command_instance,
     instructions.Capture: Host._command_instance,
     instructions.EndCut: Host._command_instance,
     instructions.SetPaused: Host._command_instance,
     instructions.SetReturnAllowed: Host._command_instance,
     instructions.Load: Host._command_instance,
+    instructions.CancelPull: Host._command_instance,
     instructions.Resume: Host._command_instance,
+    **dict.fromkeys(instructions.ShadowInstruction.__subclasses__(), Host._command_instance),
     instructions.StartFetch: Host._start_fetch,
     instructions.CancelFetch: lambda host, order: host._cancel_operation("fetch", order.key),
     instructions.StartUpload: Host._start_upload,

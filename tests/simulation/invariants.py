@@ -42,6 +42,8 @@ class Invariants:
         self._steps = {}
         self._published = set()
         self._committed_ids = set()
+        self._moving_groups = {}  # By the id of a switch.
+        self._switch_generations, self._undrained_counts = {}, {}
         self.images = defaultdict(dict)
 
     def note_node_faults(self, node_count):
@@ -144,9 +146,16 @@ class Invariants:
             f"P2: generation {header.generation} starts at {header.position}, not at {expected}",
         )
 
+    def observe_cut(self, cut):
+        if cut.moving_groups and cut.checkpoint_id:
+            self._moving_groups[cut.checkpoint_id] = cut.moving_groups
+
     def check_resume(self, instance, generation):
         require(instance.position, f"P2: {instance.id} resumes with the state of no checkpoint")
         images = self.images.get(instance.position)
+        if instance.position in self._moving_groups:
+            self._check_switch(instance, generation)
+            images = None
         require(
             not images or len(images) == len(self._groups) or instance.generation == generation,
             f"P2: {instance.id} starts from {instance.position}, which a group has not captured",
@@ -166,8 +175,21 @@ class Invariants:
             f"P3: {instance.id} computes step {instance.step} from wrong states",
         )
 
-    def check_capture(self, bundle):
+    def check_capture(self, bundle, routes, generation):
+        """For a switch, note the messages that are in flight to and from the group."""
         self.images[bundle.checkpoint_id][bundle.group] = bundle.image
+        if bundle.checkpoint_id in self._moving_groups:
+            self._switch_generations[bundle.checkpoint_id] = generation
+            counts = self._undrained_counts[bundle.checkpoint_id, bundle.group] = {}
+            for group in list_stencil_groups(len(self._groups), bundle.group):
+                peer = self._world.hosts[routes[group].node_id].instances.get(
+                    routes[group].instance_id
+                )
+                if peer and peer.generation == generation:
+                    counts[group] = (
+                        bundle.image.sent_counts[group] - peer.image.received_counts[bundle.group],
+                        peer.image.sent_counts[bundle.group] - bundle.image.received_counts[group],
+                    )
 
     def check_risk(self, instance):
         """Beyond the bound, an instance computes only during an obstruction, to get past it."""
@@ -295,6 +317,19 @@ class Invariants:
                     f"{counts[0]} messages to group {receiver}, which has received {counts[1]}",
                 )
         return [images[group] for group in self._groups]
+
+    def _check_switch(self, instance, generation):
+        """A replacement continues the generation of its source, which had drained its links."""
+        position = instance.position
+        require(
+            self._switch_generations.get(position) == generation,
+            f"P2: {instance.id} enters {generation} from {position}, a switch of another one",
+        )
+        counts = self._undrained_counts[position, instance.group]
+        require(
+            instance.generation == generation or not any(map(any, counts.values())),
+            f"P3: {instance.id} starts from {position} with the messages {counts} in flight",
+        )
 
     def _check_succession(self, previous, newest):
         """Every group of the newest commit has run on from the commit that it supersedes."""

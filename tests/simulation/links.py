@@ -41,9 +41,9 @@ class Flows:
         self._updated_at = 0.0
         self._timer_count = 0
 
-    def start_flow(self, links, is_active, finish):
-        """Call `finish` after one bundle has moved, unless `is_active` returns False before."""
-        self._flows.append(flow := Flow(links, is_active, finish))
+    def start_flow(self, links, is_active, finish, share=1.0):
+        """Call `finish` after `share` of a bundle has moved, unless `is_active` is False before."""
+        self._flows.append(flow := Flow(links, is_active, finish, 1 - share))
         self.request_update()
         return flow
 

@@ -126,7 +126,8 @@ def relaunch_on_notice(monkeypatch):
     move_ranks = Coordinator._move_ranks
 
     def schedule_relaunch(self):
-        if self._takeovers.by_group and self._checkpoints.get_captured_hold():
+        stop = self._checkpoints.hold or self._checkpoints.switch
+        if self._takeovers.by_group and stop and stop.is_captured:
             self._recovery.relaunch("injected")
         else:
             move_ranks(self)

@@ -13,13 +13,17 @@ class RankLinks:
 
     def __init__(self, instance, host):
         self.generation = None
+        self.paused_groups = ()
         self._instance, self._host, self._world = instance, host, host.world
         self._peers = {}
         self._written_counts, self._read_counts = Counter(), Counter()
         self._connection_deadlines = {}
 
     def compute_balance(self):
-        return MESSAGE_BYTES * (self._written_counts.total() - self._read_counts.total())
+        """While links are paused, only those count."""
+        written, read = self._list_counts()
+        groups = self.paused_groups or written.keys() | read.keys()
+        return MESSAGE_BYTES * sum(written[group] - read[group] for group in groups)
 
     def measure_traffic(self):
         return tuple(
@@ -49,7 +53,7 @@ class RankLinks:
     def send(self, group, message, *, is_lost):
         """Return False if there is no connection yet. A message on a broken one is lost."""
         world, route = self._world, self._host.routes[group]
-        if self.generation is None or route is None:
+        if self.generation is None or route is None or group in self.paused_groups:
             return False
         host, timeout = world.hosts[route.node_id], world.parameters.failure_timeout_seconds
         instance = host.instances.get(route.instance_id)

@@ -7,6 +7,7 @@ piece of another cut, group or generation changes all later states. One more ite
 
 from tests.simulation.invariants import require
 from tests.simulation.rank_links import RankLinks
+from tests.simulation.shadows import Shadow
 from tests.simulation.workload import Bundle, Image, compute_next_state, list_stencil_groups
 from tideover.protocol import events, history, instructions
 from tideover.protocol.messages import CaptureSummary, Failure, Position, Progress
@@ -33,6 +34,7 @@ class Instance:
         self.id, self.group = order.instance_id, order.group
         self.stencil_groups = list_stencil_groups(world.parameters.group_count, order.group)
         self.image, self.links = Image(order.group), RankLinks(self, host)
+        self.shadow = Shadow(self, host)
         self.attempt, self.position = self.id, launch_id
         self.is_alive = self.is_held = True
         self.is_hung = self.is_loading = self.is_waiting_for_store = False
@@ -63,6 +65,9 @@ class Instance:
         return is_running and self.image.point in ("exchange", "compute")
 
     def execute(self, order):
+        if isinstance(order, instructions.ShadowInstruction):
+            self.shadow.execute(order)
+            return
         self._suspend()
         match order:
             case instructions.SetLimit():
@@ -75,8 +80,12 @@ class Instance:
                 self._limit, self._is_approaching = order.limit, True
             case instructions.Freeze():
                 require(not self.is_held, f"{self.id} must freeze while it is held")
-                self._frozen_at, self._is_approaching = self._world.now, False
-                self._call_later("cut", self._world.draw(FREEZE_SECONDS), self._finish_freeze)
+                self._is_approaching = False
+                self._start_freeze(order.call_timeout_seconds)
+            case instructions.PauseLinks():
+                require(not self.is_held, f"{self.id} must pause its links while it is held")
+                self._cut_id, self.links.paused_groups = order.cut_id, order.groups
+                self._call_later("cut", self._world.draw(FREEZE_SECONDS), self._report_pause)
             case instructions.Capture():
                 is_frozen = self.image.point == "exited" if order.is_output else self._position
                 require(is_frozen, f"P1: {self.id} must capture ranks that are not frozen")
@@ -91,7 +100,9 @@ class Instance:
             case instructions.SetReturnAllowed():
                 self._may_return = order.is_allowed
             case instructions.Load():
-                self._load(order.checkpoint_id)
+                self._load(order)
+            case instructions.CancelPull():
+                self._host.cancel_pull(self.id)
             case instructions.Resume():
                 self.resume(order.generation)
         self._run()
@@ -118,6 +129,8 @@ class Instance:
         """The supervisor reads for frozen ranks."""
         self.image.inbox[iteration, group] = state
         self.image.received_counts[group] += 1
+        if group in self.links.paused_groups:
+            self._report_pause()
         if self._position is not None:
             self._finish_freeze()
         elif self.image.point == "exchange" and self.is_alive and not self.is_stopped:
@@ -144,6 +157,7 @@ class Instance:
             traffic=self.links.measure_traffic() if is_stalled else (),
             is_computing=is_busy and not self.is_hung,
             step_count=None if scenario.is_open_ended else scenario.step_count,
+            lag_seconds=self.shadow.get_lag(),
         )
 
     def _call_later(self, kind, delay, callback, *arguments):
@@ -159,11 +173,25 @@ class Instance:
     def _end_cut(self, is_held):
         self._serials["cut"] += 1
         self._limit, self._cut_id, self._frozen_at, self._position = NO_LIMIT, None, None, None
-        self.is_held, self._is_approaching = is_held, False
+        self.is_held, self._is_approaching, self.links.paused_groups = is_held, False, ()
 
     def _is_at_limit(self):
         limit = min(self._limit, NO_LIMIT if self._may_return else RETURN_WORD)
         return self.image.point in ("boundary", "unlaunched") and self.image.word >= limit
+
+    def _start_freeze(self, call_timeout_seconds):
+        if call_timeout_seconds and self.image.point == "compute" and not self.is_stopped:
+            seconds = min(call_timeout_seconds, self.image.remaining_seconds)
+            self._call_later("cut", seconds, self._freeze_in_call)
+            return
+        self._frozen_at = self._world.now
+        self._call_later("cut", self._world.draw(FREEZE_SECONDS), self._finish_freeze)
+        if call_timeout_seconds is not None:
+            self.shadow.end_log()
+
+    def _freeze_in_call(self):
+        self._suspend()
+        self._start_freeze(0.0)
 
     def _finish_freeze(self):
         image, has_exited = self.image, self.image.point == "exited"
@@ -174,29 +202,51 @@ class Instance:
         )
         self._report(events.Frozen(self.id, self._cut_id, self._position))
 
+    def _report_pause(self):
+        obstacle = "injected obstacle" if self._world.now < self.obstructed_until else None
+        self._report(
+            events.LinksPaused(self.id, self._cut_id, self.links.compute_balance(), obstacle)
+        )
+
     def _finish_capture(self, order):
         """The snapshot has what has arrived until now, as that of a file server has."""
         self.image.capture_seconds[order.checkpoint_id] = self.image.work_seconds
         bundle = Bundle(order.checkpoint_id, self.group, order.step, self.image.create_copy())
-        self._world.invariants.check_capture(bundle)
+        self._world.invariants.check_capture(bundle, self._host.routes, self.generation)
         if order.is_hold:
             self.is_held, self.position = True, order.checkpoint_id
         seconds = self._world.scenario.capture_seconds
         summary = CaptureSummary(order.checkpoint_id, order.step, GROUP_BYTES, seconds)
         self._host.finish_capture(events.CaptureDone(self.id, order.cut_id, summary), bundle)
 
-    def _load(self, checkpoint_id):
-        key, host = (checkpoint_id, self.group), self._host
-        require(key in host.cache, f"{self.id} must load {key}, which is not cached")
+    def _load(self, order):
+        key, host = (order.checkpoint_id, self.group), self._host
+        require(
+            order.source or key in host.cache, f"{self.id} must load {key}, which is not cached"
+        )
+        require(self.shadow.base_id is None, f"{self.id} must load while it runs as a shadow")
+        has_predicted = self.shadow.has_predicted
+        self.shadow.log_id, self.shadow.has_predicted = None, False
         self._serials["load"] += 1
         self._end_cut(is_held=True)
         self.links.detach()
         self.is_loading, self.position = True, None
-        if not host.is_sandbox_stuck:
+        if order.source is None:
+            self._start_restore(host.cache[key], key in host.corrupt_keys)
+        else:
+            host.start_pull(self.id, order.source, key, has_predicted, self._finish_pull)
+
+    def _finish_pull(self, bundle):
+        if bundle is not None:
+            self._start_restore(bundle, False)
+        elif self.is_alive:
+            self.is_loading = False
+            self._report(events.LoadFailed(self.id, "source", "the pull has failed"))
+
+    def _start_restore(self, bundle, is_corrupt):
+        if not self._host.is_sandbox_stuck:
             seconds = self._world.draw(self._world.scenario.capture_seconds)
-            self._call_later(
-                "load", seconds, self._finish_load, host.cache[key], key in host.corrupt_keys
-            )
+            self._call_later("load", seconds, self._finish_load, bundle, is_corrupt)
 
     def _wait_for_store(self, kind, callback, *arguments):
         """Return whether `callback` must be repeated, because output files need the store."""
@@ -217,7 +267,9 @@ class Instance:
         else:
             interrupted_step, self.image = get_step(self.image.word), bundle.image.create_copy()
             self.position, self.is_hung, self._omitted_message = bundle.checkpoint_id, False, None
-            self._host.deliver(events.LoadDone(self.id, bundle.step, interrupted_step))
+            self._host.deliver(
+                events.LoadDone(self.id, bundle.step, interrupted_step, bundle.digest)
+            )
 
     def _suspend(self):
         """Cancel the program's timers. `_run` sets them again."""

@@ -96,6 +96,8 @@ class Scenario:
     setup_seconds: float = 0.3
     capture_seconds: float = 0.02
     transfer_seconds: float = 0.2
+    changed_share: float = 1.0  # Of the pages, between any two bundles of a group.
+    catch_up_rate: float = 0.3  # The fall of a shadow's lag in one second.
     is_link_shared: bool = False
     slow_node_ids: tuple[str, ...] = ()
     slow_paths: tuple[tuple[str, str | None], ...] = ()
@@ -126,6 +128,7 @@ class Scenario:
             "max_loss_seconds": 30.0,
             "step_timeout_seconds": 10.0,
             "pack_delay_seconds": 4.0,
+            "uses_shadows": True,
         }
         return Parameters(
             group_count=self.group_count, group_size=self.group_size, **defaults | self.settings

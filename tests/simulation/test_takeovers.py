@@ -7,9 +7,9 @@ from tests.simulation.scenarios import LOSS_COUNTS, Fault
 from tideover.protocol import history
 
 
-@pytest.mark.parametrize(("gap_seconds", "max_hold_count"), [(0.1, 1), (1.5, 2)])
-def test_staggered_burst_with_enough_spares_shares_holds(gap_seconds, max_hold_count):
-    """A standby is ready at once, so only a notice before the end of a hold can join it."""
+@pytest.mark.parametrize("gap_seconds", [0.1, 1.5])
+@pytest.mark.parametrize("uses_shadows", [False, True])
+def test_staggered_burst_with_enough_spares_holds_once(gap_seconds, uses_shadows):
     for world in run_seeds(
         *(Fault(20 + gap_seconds * index, "reclaim", f"node-{index}", 40) for index in (1, 2, 3)),
         group_count=8,
@@ -17,11 +17,12 @@ def test_staggered_burst_with_enough_spares_shares_holds(gap_seconds, max_hold_c
         setup_seconds=4.0,
         transfer_seconds=1.0,
         step_count=100,
-        settings={"checkpoint_interval_seconds": None},
+        settings={"checkpoint_interval_seconds": None, "uses_shadows": uses_shadows},
         forbidden_counts=LOSS_COUNTS,
     ):
-        steps = [entry.step for entry in select_entries(world, history.TakeoverFinished)]
-        assert 1 <= len(set(steps)) <= max_hold_count
+        assert len(select_entries(world, history.TakeoverFinished)) >= 2
+        captures = select_entries(world, history.Captured)
+        assert len({entry.checkpoint_id for entry in captures if entry.is_hold}) == 1
 
 
 @pytest.mark.parametrize("side", ["source", "target"])

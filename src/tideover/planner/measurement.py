@@ -69,7 +69,7 @@ class _Spans:
     Attributes:
         copies: From each capture without a hold to its commit in memory.
         hold_copies: The same for the holds, whose copies wait for a move.
-        copy_holds: From the first capture of a takeover with a ready spare until the ranks resume.
+        copy_holds: From the first capture of a stop-and-copy to a ready spare until it resumes.
     """
 
     def __init__(self, index: EventIndex, ignored_id: str | None) -> None:
@@ -105,6 +105,8 @@ class _Spans:
         start_times = {
             item.instance_id: item.time for item in index.select(history.InstanceStarted)
         }
+        for shadow in index.select(history.ShadowStarted):
+            start_times.pop(shadow.instance_id, None)
         self.copy_holds = [
             hold
             for entry in index.select(history.Loaded)

@@ -157,19 +157,25 @@ class CaptureDone(CutEvent, frozen=True):
 
 
 class LoadDone(InstanceEvent, frozen=True):
+    """`digest` is that of the bundle, after a load from a source."""
+
     step: int
     interrupted_step: int
+    digest: str | None = None
 
 
 class LoadFailed(InstanceEvent, frozen=True):
-    """The cached bundle is corrupt, or output data that it refers to has no valid copy."""
+    """The cached bundle is corrupt, or output data that it refers to has no valid copy.
 
-    cause: Literal["bundle", "output"]
+    After a load from a source, the cause does not matter.
+    """
+
+    cause: Literal["bundle", "output", "source"]
     message: str
 
 
 class ShadowEnded(InstanceEvent, frozen=True):
-    """The shadow from `checkpoint_id` has cached its pages, or has ended because of `problem`."""
+    """The shadow from `checkpoint_id` has reached the log's end, or has a `problem`."""
 
     checkpoint_id: str
     problem: str | None = None

@@ -96,6 +96,18 @@ class Loaded(InstanceEntry, frozen=True):
     interrupted_step: int | None
 
 
+class ShadowStarted(InstanceEntry, frozen=True):
+    """The ranks replay their source from `checkpoint_id`, so they have no checkpoint's state."""
+
+    checkpoint_id: str
+
+
+class ShadowEnded(InstanceEntry, frozen=True):
+    """Without a `problem`, the shadow has reached the end of its source's log."""
+
+    problem: str | None
+
+
 class Synchronized(InstanceEntry, frozen=True):
     """All ranks replayed their primaries' steps, and have their state digests before `step`."""
 
@@ -334,6 +346,8 @@ AnyEntry = (
     | SetupFinished
     | Captured
     | Loaded
+    | ShadowStarted
+    | ShadowEnded
     | Synchronized
     | StateChecked
     | Resumed

@@ -5,6 +5,8 @@
                  | v        |
                 loading <---+                (any phase) -> failed
 
+    held -> shadowing -> held, with the state of no checkpoint
+
 Invariant: an instance enters a generation only from `held`, with the state of that generation's
 position. Inside its generation it may hold and resume freely. Ranks that a cut has frozen stay so
 for as long as the directive has that cut.
@@ -29,6 +31,8 @@ from tideover.protocol.messages import (
     Pause,
     Plan,
     PlanHeader,
+    Position,
+    Route,
 )
 from tideover.protocol.risk import RiskClock
 
@@ -60,6 +64,8 @@ class InstanceState:
         self._loading_copy_id: object = None
         self._cut: Cut | None = None
         self._standby_order = order  # The last one that named a hold.
+        self._base_id: str | None = None  # That of the order.
+        self._is_logging = self._is_pulling = self._is_pull_cancelled = False
         self._max_risk_seconds = math.inf
         self._committed_id: str | None = None
         self._may_return = self._has_logged_exit = False
@@ -81,15 +87,18 @@ class InstanceState:
                     history.Loaded,
                     checkpoint_id=checkpoint_id,
                     step=event.step,
-                    digest=digest,
+                    digest=event.digest or digest,
                     interrupted_step=event.interrupted_step if self._has_joined else None,
                 )
                 self.note_interruption(event.interrupted_step)
                 self._has_joined = False
             case events.LoadFailed() if phase == "loading":
                 self._update(phase="held")
-                self._output.append(history.Problem(message=event.message))
-                if event.cause == "bundle":
+                if not self._is_pull_cancelled:
+                    self._output.append(history.Problem(message=event.message))
+                if self._is_pulling:
+                    self._update(failed_pull_id=self._loading[0])
+                elif event.cause == "bundle":
                     key = (self._loading[0], self._group)
                     if self._cache.copy_ids.get(key) is self._loading_copy_id:
                         self._cache.release(key, is_corrupt=True)
@@ -98,6 +107,9 @@ class InstanceState:
                     self._output.append(
                         history.BundleUnusable(self.unusable_id, self._group, cause="output")
                     )
+            case events.ShadowEnded() if phase == "shadowing":
+                if event.checkpoint_id == self.report.shadow_id:
+                    self._end_shadow(event.problem)
             case events.ReturnReached() if phase in ("running", "held"):
                 self._update(has_returned=True)
             case events.EndReached() if phase in ("running", "held"):
@@ -137,7 +149,14 @@ class InstanceState:
             self._update(is_routed=is_routed)
         if not is_routed and order.position is not None:
             self._standby_order = order
+        is_pulling = self.report.phase == "loading" and self._is_pulling
+        if is_pulling and order.position != self._loading[0] and not self._is_pull_cancelled:
+            self._is_pull_cancelled = True
+            self._output.append(instructions.CancelPull(self._id))
         if self.report.phase in ("starting", "loading", "failed"):
+            return
+        self._follow_base(order.base_id)
+        if not is_routed and route is not None and self._follow_shadow(order, route):
             return
         is_current = is_routed and self.report.generation == header.generation
         is_at_position = self.report.position is not None and self.report.position == order.position
@@ -152,24 +171,55 @@ class InstanceState:
             self._output.append(instructions.SetReturnAllowed(self._id, self._may_return))
         cut = directive.cut
         is_held_at_cut = cut is not None and cut.checkpoint_id == self.report.position
+        if self.report.phase == "held" and cut is not None and cut.phase == "freeze":
+            self._follow_cut(None)  # Only running ranks can be frozen.
+            self._resume(header, ballot)
         # The limit precedes Resume, so that ranks that are held at a boundary stay there.
         self._follow_cut(cut if self._cut or not is_held_at_cut else None)
         if self.report.phase == "held" and not is_held_at_cut:
             self._resume(header, ballot)
+
+    def _follow_base(self, base_id: str | None) -> None:
+        """End the log or the shadow that the order no longer has."""
+        if self._is_logging and base_id != self._base_id:
+            self._is_logging = False
+            self._output.append(instructions.StopLog(self._id))
+        if self.report.phase == "shadowing" and base_id != self.report.shadow_id:
+            self._output.append(instructions.StopShadow(self._id))
+            self._end_shadow("it was cancelled")
+        self._base_id = base_id
+
+    def _follow_shadow(self, order: InstanceOrder, source: Route) -> bool:
+        """Start the shadow, which runs once per base. Return whether to load nothing."""
+        base_id = order.base_id
+        if base_id is None:
+            return False
+        if self.report.position == base_id != self.report.shadow_id:
+            self._update(phase="shadowing", position=None, shadow_id=base_id)
+            self._output.append(instructions.StartShadow(self._id, base_id, source))
+            self._record(history.ShadowStarted, checkpoint_id=base_id)
+        return self.report.phase == "shadowing" or order.position == self.report.shadow_id
+
+    def _end_shadow(self, problem: str | None) -> None:
+        self._update(phase="held")
+        self._record(history.ShadowEnded, problem=problem)
 
     def _load(self, order: InstanceOrder) -> None:
         if self.report.phase not in ("held", "running") or order.position is None:
             return
         digest = self._cache.digests.get((order.position, self._group))
         is_loadable = order.position not in (self.unusable_id, self.report.launch_id)
-        if digest is None or order.digest not in (None, digest) or not is_loadable:
+        if order.source is None:
+            is_loadable &= digest is not None and order.digest in (None, digest)
+        if not is_loadable or order.position == self.report.failed_pull_id:
             return
         self._set_pause(None)
-        self._loading = (order.position, digest)
-        self._loading_copy_id = self._cache.copy_ids[order.position, self._group]
+        self._loading, self._is_logging = (order.position, digest or ""), False
+        self._is_pulling, self._is_pull_cancelled = order.source is not None, False
+        self._loading_copy_id = self._cache.copy_ids.get((order.position, self._group))
         self._update(phase="loading", generation=None, position=None)
         self._update(has_returned=False, has_exited=False)
-        self._output.append(instructions.Load(self._id, order.position))
+        self._output.append(instructions.Load(self._id, order.position, order.source))
 
     def _resume(self, header: PlanHeader, ballot: Ballot) -> None:
         self._record(
@@ -197,6 +247,13 @@ class InstanceState:
         previous, self._cut = self._cut, cut
         if cut is None or cut.phase == "backoff" or (previous and previous.phase == cut.phase):
             return
+        if not cut.stops_group(self._group):
+            if self.report.cut is None:
+                self._update(cut=CutReport(cut.cut_id))
+                self._output.append(
+                    instructions.PauseLinks(self._id, cut.cut_id, cut.moving_groups)
+                )
+            return
         if self.report.cut is None:
             self._update(cut=CutReport(cut.cut_id))
             if cut.phase != "output":
@@ -207,7 +264,7 @@ class InstanceState:
         if cut.phase == "approach":
             self._output.append(instructions.AwaitBoundary(self._id, cut.limit))
         elif cut.phase == "freeze":
-            self._output.append(instructions.Freeze(self._id))
+            self._output.append(instructions.Freeze(self._id, cut.call_timeout_seconds))
         elif cut.label and (cut.phase == "output" or (previous and previous.phase == "freeze")):
             self._cache.expect((cut.checkpoint_id, self._group))
             arguments = (cut.cut_id, cut.checkpoint_id, cut.label.step, cut.is_hold)
@@ -221,13 +278,17 @@ class InstanceState:
                 self._update(cut=replace(report, has_arrived=True))
             case events.Frozen():
                 self._update(cut=replace(report, position=event.position))
+            case events.LinksPaused():
+                position = Position(0, None, False, event.obstacle, event.byte_balance)
+                self._update(cut=replace(report, position=position))
             case events.CaptureDone():
                 self._finish_capture(event.summary)
 
     def _is_working(self) -> bool:
         report = self.report
         is_waiting = report.has_exited or (report.has_returned and not self._may_return)
-        is_frozen = report.cut is not None and report.cut.position is not None
+        is_stopped = self._cut is not None and self._cut.stops_group(self._group)
+        is_frozen = is_stopped and report.cut is not None and report.cut.position is not None
         return report.phase == "running" and not is_waiting and not is_frozen
 
     def _update_pause(self) -> None:
@@ -250,6 +311,9 @@ class InstanceState:
         self.risk_clock.note_capture(summary.checkpoint_id)
         is_hold = self._cut is not None and self._cut.is_hold
         self._update(capture=summary)
+        if summary.checkpoint_id == self._base_id:
+            self._is_logging = True
+            self._output.append(instructions.StartLog(self._id, summary.checkpoint_id))
         if is_hold:
             self._hold(summary.checkpoint_id, summary.step)
         self._record(

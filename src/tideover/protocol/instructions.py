@@ -162,9 +162,19 @@ class SetPaused(InstanceInstruction, frozen=True):
 
 
 class Load(InstanceInstruction, frozen=True):
-    """Interrupt the ranks, restore a cached bundle and hold. `LoadDone` or `LoadFailed`."""
+    """Interrupt the ranks, restore a bundle and hold. `LoadDone` or `LoadFailed`.
+
+    Attributes:
+        source: The node from which to pull the pages that the ranks lack. The bundle is then not
+            in the cache, before or afterwards.
+    """
 
     checkpoint_id: str
+    source: Source | None = None
+
+
+class CancelPull(InstanceInstruction, frozen=True):
+    """Make a running `Load` from a source fail soon, unless it has all of its pages."""
 
 
 class Resume(InstanceInstruction, frozen=True):
@@ -196,15 +206,11 @@ class StopLog(ShadowInstruction, frozen=True):
 class StartShadow(ShadowInstruction, frozen=True):
     """Run the ranks that are held at `checkpoint_id` on the log of `source`, without side effects.
 
-    Any failure is answered by `ShadowEnded`. Afterwards only a `Load` makes the ranks usable.
+    `ShadowEnded` follows at the log's end, or on any failure. Only a `Load` makes them usable.
     """
 
     checkpoint_id: str
     source: Route
-
-
-class FinishShadow(ShadowInstruction, frozen=True):
-    """The source is frozen. Run to its position, and cache the pages. `ShadowEnded`."""
 
 
 class StopShadow(ShadowInstruction, frozen=True):

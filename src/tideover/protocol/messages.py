@@ -13,8 +13,8 @@ from tideover.protocol.identifiers import NO_EPOCH, Ballot, BundleKey, Epoch
 from tideover.protocol.records import CommitStage, FaultCounts, JobFailure, Leader, Outcome, Record
 from tideover.protocol.steps import Stage
 
-InstancePhase = Literal["starting", "held", "loading", "running", "failed"]
-TakeoverPhase = Literal["preparing", "deferred", "copying"]
+InstancePhase = Literal["starting", "held", "loading", "running", "shadowing", "failed"]
+TakeoverPhase = Literal["preparing", "preloading", "logging", "shadowing", "deferred", "copying"]
 CutPhase = Literal["limit", "approach", "freeze", "save", "backoff", "output"]
 PlanState = Literal["waiting", "launching", "restoring", "running"]
 
@@ -100,6 +100,9 @@ class Cut(Value, frozen=True):
         cut_id: Names one try. A group stays frozen until the directive no longer has it.
         limit: From "approach" on, the step word at which the ranks wait.
         checkpoint_id: With `label` and `is_hold`, given in "save" and "output".
+        moving_groups: If there are any, the cut is a *switch*: only these groups stop and are
+            saved, the others pause their links to them, and nothing is committed.
+        call_timeout_seconds: That of `Freeze`, which ends the logs of shadows.
     """
 
     cut_id: str
@@ -108,19 +111,12 @@ class Cut(Value, frozen=True):
     checkpoint_id: str = ""
     label: CutLabel | None = None
     is_hold: bool = False
+    moving_groups: tuple[int, ...] = ()
+    call_timeout_seconds: float | None = None
 
-
-class InstanceOrder(Value, frozen=True):
-    """Run an instance. Unless it is in the current generation, it loads `position`.
-
-    A standby's `seconds_at_risk` are those of the hold that it loads.
-    """
-
-    instance_id: str
-    group: int
-    position: str | None
-    digest: str | None
-    seconds_at_risk: float = 0.0
+    def stops_group(self, group: int) -> bool:
+        """Return whether the group's ranks are frozen and saved."""
+        return not self.moving_groups or group in self.moving_groups
 
 
 class Source(Value, frozen=True):
@@ -128,6 +124,25 @@ class Source(Value, frozen=True):
 
     node_id: str
     address: str
+
+
+class InstanceOrder(Value, frozen=True):
+    """Run an instance. Unless it is in the current generation, it loads `position`.
+
+    Attributes:
+        seconds_at_risk: For a standby, those of the hold or switch that it loads.
+        base_id: The checkpoint from whose cut a routed instance logs its inputs, and from which a
+            standby runs as its shadow.
+        source: The node from which a standby pulls the pages of `position`, without a fetch.
+    """
+
+    instance_id: str
+    group: int
+    position: str | None
+    digest: str | None
+    seconds_at_risk: float = 0.0
+    base_id: str | None = None
+    source: Source | None = None
 
 
 class FetchOrder(Value, frozen=True):
@@ -235,7 +250,7 @@ class Pause(Value, frozen=True):
 
 
 class Position(Value, frozen=True):
-    """Where the frozen ranks of a group are.
+    """Where the frozen ranks of a group are. One that only pauses links has no words.
 
     Attributes:
         lowest_word: The lowest of their step words.
@@ -276,6 +291,8 @@ class InstanceReport(Value, frozen=True):
         has_returned: Its ranks have reached the end of `job.run`, and wait or have waited there.
         has_exited: All of its processes have ended without an error.
         is_routed: The node's plan routes the group to it; otherwise it is a standby.
+        shadow_id: The checkpoint from which it has last run as a shadow.
+        failed_pull_id: The last checkpoint that it has failed to load from a source.
     """
 
     instance_id: str
@@ -291,6 +308,8 @@ class InstanceReport(Value, frozen=True):
     failure: Failure | None = None
     is_routed: bool = False
     pause: Pause | None = None
+    shadow_id: str | None = None
+    failed_pull_id: str | None = None
 
 
 class Traffic(Value, frozen=True):
@@ -490,6 +509,7 @@ class TakeoverState(Value, frozen=True):
 
     target: Route
     phase: TakeoverPhase
+    base_id: str | None = None
 
 
 class EvacuationOrder(Value, frozen=True):
@@ -519,6 +539,7 @@ class Delegation(Message, frozen=True):
     Attributes:
         pending: The append that is still undecided.
         hosts: The nodes to wait for, which a receiver that has just joined cannot know.
+        switch: Goes on, in the form of a hold.
         hold: Stays in force, since ranks that left it could lose their node before the next cut.
         fault_counts: The coordinator may be among the nodes that it has evicted for a fault.
     """
@@ -533,6 +554,7 @@ class Delegation(Message, frozen=True):
     fault_counts: FaultCounts = FaultCounts()
     evacuation: EvacuationOrder | None = None
     first_copies: tuple[FirstCopy, ...] = ()
+    switch: Hold | None = None
 
 
 ControlMessage = (

@@ -10,6 +10,19 @@ NOTICE_MARGIN = 0.1
 MAX_STORE_MARGIN_SECONDS = 300.0
 # A cut that cannot wait for long gives the ranks at most this time to reach a step boundary.
 BOUNDARY_TIMEOUT_SECONDS = 1.0
+# The slack, in commit latencies, that a shadow needs at its start, that any pre-copy needs to go
+# on, and that a switch needs. With less, the job holds and commits.
+SHADOW_SLACK_LATENCIES = 2.5
+PRECOPY_SLACK_LATENCIES = 1.25
+SWITCH_SLACK_LATENCIES = 0.5
+# A shadow costs a capture on every node and one more on its own, and this much for its start.
+SHADOW_START_SECONDS = 0.1
+# It runs while its lag falls by this share of the time, and for at most this many transfer times.
+MIN_CATCH_UP_RATE = 0.005
+MAX_SHADOW_TRANSFER_COUNT = 20
+# Its first lag is the time of a stop-and-copy, so it is dropped with more than this share of that.
+MAX_KEPT_LAG_SHARE = 0.9
+CAUGHT_UP_TRANSFER_SHARE = 0.01
 
 
 def compute_boundary_wait(costs: Measurements) -> float:
@@ -20,6 +33,16 @@ def compute_boundary_wait(costs: Measurements) -> float:
 def compute_commit_latency(costs: Measurements) -> float:
     """Return the expected time from the start of a cut until its pieces are on other nodes."""
     return compute_boundary_wait(costs) + costs.capture_seconds + costs.transfer_seconds
+
+
+def is_shadow_worthwhile(costs: Measurements) -> bool:
+    """Return whether the transfer of a half-changed state takes longer than a shadow costs."""
+    return costs.transfer_seconds > 4 * costs.capture_seconds + SHADOW_START_SECONDS
+
+
+def compute_caught_up_lag(costs: Measurements) -> float:
+    """Return the lag that is not worth reducing. A shadow ends a step only after its source."""
+    return max(costs.step_seconds, CAUGHT_UP_TRANSFER_SHARE * costs.transfer_seconds)
 
 
 def compute_safety_margin(

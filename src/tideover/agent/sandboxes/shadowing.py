@@ -43,7 +43,7 @@ class Shadowing:
         self._task: asyncio.Task[None] | None = None
 
     def execute(self, instruction: instructions.ShadowInstruction) -> None:
-        """A shadow needs no `FinishShadow`, since it sees the end of its log."""
+        """Start to carry out `instruction`."""
         match instruction:
             case instructions.StartLog():
                 self._logged_id = instruction.checkpoint_id

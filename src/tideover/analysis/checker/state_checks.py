@@ -14,6 +14,7 @@ from tideover.protocol.history import (
     OutputCompleted,
     OutputPublished,
     Resumed,
+    ShadowStarted,
     Synchronized,
 )
 from tideover.protocol.identifiers import Epoch, format_epoch, parse_epoch
@@ -117,13 +118,15 @@ def _check_instance_states(evidence: GroupEvidence, findings: GroupFindings) -> 
     verdict = findings.verdicts["P2"]
     generations: dict[str, Epoch] = {}
     positions: dict[str, str] = {}
-    state_types = {InstanceStarted, Loaded, Synchronized, Captured, Resumed}
+    state_types = {InstanceStarted, Loaded, ShadowStarted, Synchronized, Captured, Resumed}
     # `isinstance` is slow for a class with a metaclass, as a struct is.
     for entry in [entry for entry in evidence.entries if type(entry) in state_types]:
         if type(entry) is InstanceStarted:
             positions[entry.instance_id] = entry.launch_id
         elif type(entry) is Loaded or type(entry) is Synchronized:
             positions[entry.instance_id] = entry.checkpoint_id
+        elif type(entry) is ShadowStarted:
+            positions.pop(entry.instance_id, None)
         elif type(entry) is Captured and entry.is_hold:
             positions[entry.instance_id] = entry.checkpoint_id
             if entry.instance_id in generations:

@@ -48,6 +48,12 @@ class Attempt:
         """The size of the bundles that are captured so far."""
         return sum(summary.byte_count for summary in self.summaries.values())
 
+    def export_state(self, *, has_record: bool, is_released: bool) -> Hold:
+        """Return it in the form that a successor adopts."""
+        cut = self.cut.create_order(self.checkpoint_id, is_hold=True)
+        summaries, digests = dict(self.summaries), dict(self.digests)
+        return Hold(self.checkpoint_id, cut, summaries, digests, has_record, is_released)
+
 
 @dataclass(eq=False)
 class Checkpoints:
@@ -56,6 +62,8 @@ class Checkpoints:
     Attributes:
         attempt: The attempt that has no record yet.
         hold: The attempt at whose cut the ranks stay. It outlives its own commit.
+        switch: A hold of the moving groups alone, which is never committed. It excludes any other
+            cut, and yields to a hold.
         standing_cut: Becomes an attempt if the ranks reach its step boundary.
         started_at: The start of the checkpoint interval.
     """
@@ -70,6 +78,7 @@ class Checkpoints:
     _termination: Termination
     attempt: Attempt | None = None
     hold: Attempt | None = None
+    switch: Attempt | None = None
     standing_cut: CutState | None = None
     started_at: float = -math.inf
     group_bytes: dict[int, int] = field(default_factory=dict)
@@ -96,10 +105,14 @@ class Checkpoints:
         """Return when the newest commit was captured, or -inf if that was under another leader."""
         return dict(self._cut_times).get(checkpoint_id, -math.inf)
 
+    def get_cutting_attempt(self) -> Attempt | None:
+        """Return the attempt, hold or switch whose cut the agents must follow."""
+        is_cutting = self.attempt is not None and not self.attempt.is_captured
+        return self.attempt if is_cutting else self.hold or self.switch
+
     def get_cut(self) -> Cut | None:
         """Return the cut that the agents must follow."""
-        attempt = self.attempt if self.attempt and not self.attempt.is_captured else self.hold
-        if attempt is not None:
+        if (attempt := self.get_cutting_attempt()) is not None:
             return attempt.cut.create_order(attempt.checkpoint_id, is_hold=attempt.is_hold)
         return self.standing_cut.create_order() if self.standing_cut else None
 
@@ -117,26 +130,36 @@ class Checkpoints:
             hold = attempt
         if hold is None:
             return None
-        cut = hold.cut.create_order(hold.checkpoint_id, is_hold=True)
-        has_record = hold is not self.attempt
-        summaries, digests = dict(hold.summaries), dict(hold.digests)
-        return Hold(hold.checkpoint_id, cut, summaries, digests, has_record, is_released)
+        return hold.export_state(has_record=hold is not self.attempt, is_released=is_released)
+
+    def export_switch(self) -> Hold | None:
+        """Return the switch, for a successor to adopt."""
+        return (
+            self.switch.export_state(has_record=False, is_released=False) if self.switch else None
+        )
 
     def adopt_hold(self, hold: Hold) -> None:
-        """Continue the hold of the coordinator that delegated its role."""
+        """Continue the hold or the switch of the coordinator that delegated its role."""
         now, cut = self._environment.now, hold.cut
-        self.hold = Attempt(
+        state = CutState(cut.cut_id, now, cut.phase, cut.limit, cut.label)
+        attempt = Attempt(
             hold.checkpoint_id,
             now,
             is_hold=True,
-            cut=CutState(cut.cut_id, now, cut.phase, cut.limit, cut.label),
+            cut=replace(
+                state,
+                moving_groups=cut.moving_groups,
+                call_timeout_seconds=cut.call_timeout_seconds,
+            ),
             summaries=dict(hold.summaries),
             digests=dict(hold.digests),
-            is_captured=len(hold.summaries) == len(self._environment.groups),
+            is_captured=len(hold.summaries) == len(cut.moving_groups or self._environment.groups),
         )
-        self.attempt = None if hold.has_record else self.hold
-        if hold.is_released:
-            self.hold = None
+        if cut.moving_groups:
+            self.switch = attempt
+        else:
+            self.attempt = None if hold.has_record else attempt
+            self.hold = None if hold.is_released else attempt
 
     def create_cut(self) -> CutState:
         """Return a new try."""
@@ -155,16 +178,26 @@ class Checkpoints:
         """Start an attempt, in place of any other. It continues a standing cut."""
         cut, self.standing_cut = self.standing_cut or self.create_cut(), None
         self.attempt = Attempt(self._environment.create_id(), self._environment.now, is_hold, cut)
-        self.hold = self.attempt if is_hold else None
+        self.hold, self.switch = self.attempt if is_hold else None, None
         self.started_at = self._environment.now
         self._environment.output.append(history.PhaseStarted(phase="snapshot"))
         return self.attempt
+
+    def start_switch(self, groups: tuple[int, ...], call_timeout_seconds: float | None) -> None:
+        """Start to stop and save `groups`, in place of any standing cut."""
+        cut = replace(self.create_cut(), phase="freeze", call_timeout_seconds=call_timeout_seconds)
+        cut, self.standing_cut = replace(cut, moving_groups=groups), None
+        self.switch = Attempt(self._environment.create_id(), self._environment.now, True, cut)
+
+    def end_switch(self) -> None:
+        """Let the groups of any switch go on, wherever they are routed."""
+        self.switch = None
 
     def start_output(self, final_commit: Commit) -> None:
         """Start to capture the output directories of the exited ranks."""
         label = CutLabel(final_commit.step, False, True, final_commit.stage)
         cut = replace(self.create_cut(), phase="output", label=label)
-        self.attempt = Attempt(cut.cut_id, self._environment.now, False, cut)
+        self.attempt, self.switch = Attempt(cut.cut_id, self._environment.now, False, cut), None
 
     def cancel_output(self) -> None:
         """Drop a repeated capture of the output directories, because the recorded one is usable."""
@@ -187,24 +220,28 @@ class Checkpoints:
 
     def release_ranks(self) -> None:
         """End the hold and any unfinished cut. A captured attempt can still commit."""
-        self.hold = self.standing_cut = None
+        self.hold = self.switch = self.standing_cut = None
         if self.attempt and not self.attempt.is_captured:
             self.attempt = None
 
     def collect_captures(self) -> None:
         """Take the captures and the digests from the routed instances' reports."""
-        attempt, instances = self.attempt, self._map.list_instances()
-        if attempt is None:
-            return
-        checkpoint_id = attempt.checkpoint_id
+        if self.attempt and not self._collect_bundles(self.attempt):
+            self.abort_attempt()
+        if self.switch and not self._collect_bundles(self.switch):
+            self.end_switch()
+
+    def _collect_bundles(self, attempt: Attempt) -> bool:
+        """Return False if a captured bundle is lost."""
+        checkpoint_id, instances = attempt.checkpoint_id, self._map.list_instances()
         if not attempt.is_captured:
             for group, instance in enumerate(instances):
                 summary = instance.capture if instance else None
                 if summary and summary.checkpoint_id == checkpoint_id:
                     attempt.summaries[group] = summary
-            if len(attempt.summaries) == len(instances):
+            if len(attempt.summaries) == len(attempt.cut.moving_groups or instances):
                 attempt.is_captured, attempt.captured_at = True, self._environment.now
-                if not attempt.is_output:
+                if not (attempt.is_output or attempt.cut.moving_groups):
                     summaries = attempt.summaries.items()
                     self.group_bytes = {group: item.byte_count for group, item in summaries}
         for group in attempt.summaries:
@@ -213,8 +250,11 @@ class Checkpoints:
                 for digest in self._members.get_copies(key).values():
                     if digest:
                         attempt.digests[group] = digest
-            if not self._inventory.is_available(key, attempt.digests.get(group)):
-                self.abort_attempt()
+            instance = instances[group]
+            has_moved = attempt is self.switch and not (instance and instance.capture)
+            if not (has_moved or self._inventory.is_available(key, attempt.digests.get(group))):
+                return False
+        return True
 
     def commit_if_saved(self) -> None:
         """Append the record of a saved attempt as soon as the log is free."""

@@ -41,6 +41,7 @@ from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.coordinator.node_faults import NodeFaults
 from tideover.protocol.coordinator.pacing import RoundPacer
 from tideover.protocol.coordinator.plan import RankMap
+from tideover.protocol.coordinator.precopy import Precopy
 from tideover.protocol.coordinator.probes import Probes
 from tideover.protocol.coordinator.recovery import Recovery
 from tideover.protocol.coordinator.redundancy import Redundancy
@@ -124,8 +125,9 @@ class Coordinator:
         self._checkpoints = checkpoints = Checkpoints(
             environment, members, log, inventory, redundancy, costs, rank_map, termination
         )
+        precopy = Precopy(environment, members, log, costs, checkpoints)
         self._takeovers = takeovers = Takeovers(
-            environment, members, log, inventory, costs, rank_map, hosts, checkpoints,
+            environment, members, log, inventory, costs, rank_map, hosts, checkpoints, precopy,
             takeover_table,
         )  # fmt: skip
         self._restore_point = restore_point = RestorePoint(
@@ -333,8 +335,8 @@ class Coordinator:
     def _accept_delegation(self, delegation: Delegation) -> None:
         if delegation.pending:
             self._log.start_append(delegation.pending)
-        if delegation.hold:
-            self._checkpoints.adopt_hold(delegation.hold)
+        for hold in filter(None, (delegation.hold, delegation.switch)):
+            self._checkpoints.adopt_hold(hold)
         self._node_faults.adopt_counts(delegation.fault_counts)
         self._evacuation.adopt_order(delegation.evacuation)
         self._first_copies.adopt_copies(delegation.first_copies)
@@ -379,6 +381,7 @@ class Coordinator:
             self._node_faults.export_counts(),
             self._evacuation.order,
             tuple(self._first_copies.copies.values()),
+            self._checkpoints.export_switch(),
         )
         environment.output.append(Send(member.connection_id, delegation))
         return True

@@ -57,6 +57,11 @@ class Costs:
         """The time after which a checkpoint's copies count as stuck."""
         return 2 * self.latency_seconds + self._parameters.heartbeat_seconds
 
+    @property
+    def load_timeout_seconds(self) -> float:
+        """The time after which a standby's fetch and load, behind another copy, count as stuck."""
+        return 2 * self.transfer_timeout_seconds + self._parameters.failure_timeout_seconds
+
     def update_estimates(self) -> None:
         """Derive the costs and the capacity for copies from the members' reports."""
         members = self._members.by_node.values()

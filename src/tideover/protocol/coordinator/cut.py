@@ -10,6 +10,9 @@
 
 So every write and every sent byte that an image remembers has reached the group that saves it, and
 no later one has. A frozen group only reads, so a stale report overstates the bytes in flight.
+
+A switch needs no boundary, so it starts with "freeze". Only the moving groups stop and save. The
+others pause their links to those, and report the bytes in flight on them.
 """
 
 from collections.abc import Sequence
@@ -31,6 +34,7 @@ class CutState:
         changed_at: When the phase began, or when the bytes in flight last fell.
         has_arrived: In "approach": every group is at a boundary.
         positions: In "freeze": those of all groups, once all are frozen.
+        moving_groups: With `call_timeout_seconds`, as in `Cut`.
     """
 
     cut_id: str
@@ -41,6 +45,8 @@ class CutState:
     has_arrived: bool = False
     positions: tuple[Position, ...] = ()
     obstacle: str | None = None
+    moving_groups: tuple[int, ...] = ()
+    call_timeout_seconds: float | None = None
 
     @property
     def is_drained(self) -> bool:
@@ -54,8 +60,11 @@ class CutState:
     def create_order(self, checkpoint_id: str = "", *, is_hold: bool = False) -> Cut:
         """Return the cut of the directives."""
         if self.label is None:
-            return Cut(self.cut_id, self.phase, self.limit)
-        return Cut(self.cut_id, self.phase, self.limit, checkpoint_id, self.label, is_hold)
+            checkpoint_id, is_hold = "", False
+        return Cut(
+            self.cut_id, self.phase, self.limit, checkpoint_id, self.label, is_hold,
+            self.moving_groups, self.call_timeout_seconds,
+        )  # fmt: skip
 
     def collect_reports(self, instances: Sequence[InstanceReport | None], now: float) -> None:
         """Apply the groups' answers to the present phase."""
@@ -76,19 +85,24 @@ class CutState:
 
     def list_boundary_words(self) -> list[int]:
         """Return the distinct words of the frozen job's ranks, if all of them wait at the limit."""
-        if any(item.boundary_words is None for item in self.positions):
+        positions = self._list_stopped_positions()
+        if any(item.boundary_words is None for item in positions):
             return []
-        return sorted({word for item in self.positions for word in item.boundary_words or ()})
+        return sorted({word for item in positions for word in item.boundary_words or ()})
 
     def begin_save(self, now: float, plan_epoch: Epoch, *, may_return: bool) -> None:
         """Name the position of the drained job, and order the captures."""
-        words, word = self.list_boundary_words(), min(item.lowest_word for item in self.positions)
+        positions = self._list_stopped_positions()
+        words, word = self.list_boundary_words(), min(item.lowest_word for item in positions)
         is_boundary = len(words) == 1 and words[0] > 0
         stage = _COMMIT_STAGES.get(get_stage(word), "collectives")
         if is_boundary and get_stage(words[0]) == Stage.RETURNED:
             stage = "return"
         elif may_return:
             stage = "epilogue"
-        is_final = all(item.is_final for item in self.positions)
+        is_final = all(item.is_final for item in positions)
         self.label = CutLabel(get_step(word), is_boundary, is_final, stage, plan_epoch)
         self.enter_phase("save", now)
+
+    def _list_stopped_positions(self) -> Sequence[Position]:
+        return [self.positions[group] for group in self.moving_groups] or self.positions

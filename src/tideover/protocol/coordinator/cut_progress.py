@@ -53,7 +53,7 @@ class CutProgress:
 
     def advance_attempt(self) -> None:
         """Order the next phase of the attempt's cut, if the present one has ended."""
-        attempt, now = self._checkpoints.attempt, self._environment.now
+        attempt, now = self._checkpoints.get_cutting_attempt(), self._environment.now
         if attempt is None or attempt.cut.label is not None:
             return
         cut = attempt.cut
@@ -61,7 +61,10 @@ class CutProgress:
         if cut.phase == "approach" and (cut.has_arrived or self._is_boundary_overdue(attempt)):
             cut.enter_phase("freeze", now)
         elif cut.phase == "freeze" and cut.obstacle is not None:
-            self._back_off(attempt, cut.obstacle)
+            if cut.moving_groups:  # A freeze of all groups has fewer obstacles than a pause.
+                self._checkpoints.start_attempt(is_hold=True)
+            else:
+                self._back_off(attempt, cut.obstacle)
         elif cut.phase == "freeze" and cut.is_drained and self._check_return(cut):
             self._obstacle_count, self._obstructed_seconds = 0, 0.0
             cut.begin_save(now, self._map.header.epoch, may_return=self._log.may_return())
@@ -73,6 +76,9 @@ class CutProgress:
     def advance_standing_cut(self) -> None:
         """Start one, give it up, or make it an attempt."""
         checkpoints, is_stalled = self._checkpoints, self._update_stall()
+        if checkpoints.switch is not None:
+            self._followed_commit = None
+            return
         is_idle = not (checkpoints.attempt or checkpoints.hold or self._log.pending)
         self._keep_limit(is_stalled=is_stalled)
         if (cut := checkpoints.standing_cut) is not None:

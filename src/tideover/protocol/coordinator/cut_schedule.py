@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass
 
 from tideover.protocol import intervals
-from tideover.protocol.coordinator.checkpoint import Checkpoints
+from tideover.protocol.coordinator.checkpoint import Attempt, Checkpoints
 from tideover.protocol.coordinator.costs import Costs
 from tideover.protocol.coordinator.cut_progress import CutProgress
 from tideover.protocol.coordinator.environment import Environment
@@ -21,11 +21,13 @@ from tideover.protocol.takeover_policy import may_finish_late
 
 # The first commit precedes the launch. The next measures the costs, and finds any obstacle early.
 FIRST_CUT_SECONDS = 10.0
+# In a switch, the ranks have this share of a commit latency to stop where a shadow can stop too.
+CALL_TIMEOUT_LATENCIES = 0.5
 
 
 @dataclass(eq=False)
 class CutSchedule:
-    """A move, a pause and a stop need a hold. Any other cut lets the ranks go on."""
+    """A move needs a switch or a hold, and a pause or a stop a hold. Other cuts stop no rank."""
 
     _environment: Environment
     _log: Log
@@ -42,18 +44,58 @@ class CutSchedule:
     _has_warned: bool = False
 
     def schedule_cut(self) -> None:
-        """Start a cut if one is due, and end a hold that nothing needs."""
+        """Start a cut if one is due, and end a hold or a switch that nothing needs."""
         checkpoints = self._checkpoints
         self._warn_of_interval_limit()
+        if checkpoints.switch is not None:
+            self._watch_switch(checkpoints.switch)
+        if checkpoints.switch is None:
+            self._start_due_cut()
+        self._progress.advance_standing_cut()
+        self._progress.advance_attempt()
+
+    def _start_due_cut(self) -> None:
+        checkpoints = self._checkpoints
         if self._needs_hold():
             if checkpoints.hold is None and not self._must_finish_attempt():
-                checkpoints.start_attempt(is_hold=True)
+                self._stop_ranks()
         else:
             checkpoints.end_hold()
             if checkpoints.attempt is None and self._log.pending is None and self._is_cut_due():
                 checkpoints.start_attempt(is_hold=False)
-        self._progress.advance_standing_cut()
-        self._progress.advance_attempt()
+
+    def _watch_switch(self, switch: Attempt) -> None:
+        """A switch has no remedy for a slow or failing transfer, unlike a hold."""
+        is_overdue = self._environment.now - switch.started_at > self._costs.load_timeout_seconds
+        has_failed = self._takeovers.has_failed_pull(switch.checkpoint_id)
+        if set(self._takeovers.list_ready_groups()).isdisjoint(switch.cut.moving_groups):
+            self._checkpoints.end_switch()
+        elif is_overdue or has_failed or self._needs_commit():
+            self._checkpoints.start_attempt(is_hold=True)
+
+    def _stop_ranks(self) -> None:
+        """Stop only the moving groups, unless a checkpoint is needed, or is due and no worse."""
+        checkpoints, takeovers, costs = self._checkpoints, self._takeovers, self._costs
+        attempt, groups = checkpoints.attempt, tuple(sorted(takeovers.list_ready_groups()))
+        has_shadow = any(takeovers.by_group[group].base_id for group in groups)
+        lacks_nodes = costs.lacks_copy_targets or self._evacuation.order is not None
+        if lacks_nodes or self._needs_commit() or not takeovers.has_time_for_switch():
+            checkpoints.start_attempt(is_hold=True)
+        elif attempt is not None and not attempt.is_saved:
+            if attempt.is_captured or not has_shadow:
+                checkpoints.start_attempt(is_hold=True)
+        elif not (has_shadow or attempt or self._log.pending) and self._is_cut_due():
+            checkpoints.start_attempt(is_hold=True)
+        else:
+            timeout_seconds = CALL_TIMEOUT_LATENCIES * costs.latency_seconds
+            checkpoints.start_switch(groups, timeout_seconds if has_shadow else None)
+
+    def _needs_commit(self) -> bool:
+        return bool(
+            self._takeovers.list_urgent_owners()
+            or self._termination.is_stop_requested
+            or self._loss_bound.needs_cut
+        )
 
     def _warn_of_interval_limit(self) -> None:
         parameters, latency_seconds = self._environment.parameters, self._costs.latency_seconds
@@ -112,6 +154,7 @@ class CutSchedule:
             )
             or self._loss_bound.needs_cut
             or self._needs_early_checkpoint()
+            or self._takeovers.is_base_due()
             or self._save_requests.needs_checkpoint()
         )
 

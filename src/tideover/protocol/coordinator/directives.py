@@ -77,14 +77,14 @@ class Directives:
             is_publication_paused=self._evacuation.pauses_publication,
         )
         pinned_id = self._log.get_pinned_id()
-        order_inputs = (plan.header, common.committed_id, self._termination.outcome)
+        takeovers = self._takeovers.by_group.items()
+        base_ids = {group: item.base_id for group, item in takeovers if item.base_id}
+        order_inputs = (plan.header, common.committed_id, self._termination.outcome, base_ids)
         is_common_new = (common, order_inputs) != (self._common, self._order_inputs)
         if order_inputs != self._order_inputs:
             self._routed_orders = self._create_orders(enumerate(plan.routes))
         self._common, self._order_inputs = common, order_inputs
-        standby_orders = self._create_orders(
-            (group, takeover.target) for group, takeover in self._takeovers.by_group.items()
-        )
+        standby_orders = self._create_orders((group, item.target) for group, item in takeovers)
         self._expire_contingency(standby_orders)
         transfers, previous_ids = self._transfers, self._special_ids
         self._special_ids = special_ids = {

@@ -16,7 +16,7 @@ from tideover.protocol.coordinator.redundancy import Redundancy
 from tideover.protocol.coordinator.takeovers import Takeovers
 from tideover.protocol.coordinator.termination import Termination
 from tideover.protocol.coordinator.transfers import Transfers
-from tideover.protocol.identifiers import BundleKey
+from tideover.protocol.identifiers import BundleKey, parse_epoch
 from tideover.protocol.messages import Route
 
 
@@ -99,7 +99,9 @@ class Replication:
     def _spread_newest_commit(self) -> None:
         """A replacement may be in the pool of the holder from which it has loaded."""
         header, newest = self._map.header, self._log.tail.newest_commit
-        if newest is None or header.position != newest.checkpoint_id or header.state != "running":
+        if newest is None or header.state != "running" or header.position is None:
+            return
+        if parse_epoch(header.position) < parse_epoch(newest.checkpoint_id):
             return
         if (version := (header.epoch, self._members.state_version)) != self._spread_version:
             orders = [
@@ -114,7 +116,8 @@ class Replication:
         order = self._takeovers.create_order(group, route)
         position, digest = order.position, order.digest
         owner = self._map.get_owner(group)
-        replaces_suspect = owner and owner.is_suspected and self._takeovers.is_standby(group, route)
+        is_standby = self._takeovers.is_standby(group, route)
+        replaces_suspect = owner and owner.is_suspected and is_standby
         if newest is not None and (
             header.state == "launching" or (replaces_suspect and not position)
         ):
@@ -124,7 +127,18 @@ class Replication:
             or (instance.generation == header.generation and route == self._map.plan.routes[group])
         ):
             return
-        if position is not None and position != header.launch_id:
+        if position is None or position == header.launch_id:
+            return
+        takeover = self._takeovers.by_group[group] if is_standby else None
+        if takeover and takeover.phase == "preloading":
+            self._transfers.prefetch(route.node_id, (position, group), digest)
+        elif takeover and takeover.phase == "shadowing":
+            attempt = self._checkpoints.attempt
+            if instance is None or instance.shadow_id != position:
+                self._transfers.reserve_link(route.node_id)  # Any delay adds to the shadow's lag.
+                if not attempt or attempt.checkpoint_id != position or group in attempt.summaries:
+                    self._transfers.load(route.node_id, (position, group), digest)
+        elif order.source is None:
             self._transfers.load(route.node_id, (position, group), digest)
 
     def _are_links_needed(self) -> bool:

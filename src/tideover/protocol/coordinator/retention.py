@@ -30,6 +30,7 @@ class Retention:
             *log.tail.revoked,
             checkpoints.attempt,
             checkpoints.hold,
+            checkpoints.switch,
             log.flush,
         )
         checkpoint_ids = [subject.checkpoint_id for subject in subjects if subject is not None]

@@ -1,15 +1,19 @@
 """The move of one group to a standby, while the group's routed instance is alive.
 
-| Phase     | The standby                                | Timeout                         |
-|-----------|--------------------------------------------|---------------------------------|
-| preparing | is being started, or the job does not run  | the source's slack              |
-| deferred  | leaves the link to a commit's first copies | the source's slack              |
-| copying   | loads the bundle of a hold                 | the link's and the step timeout |
+| Phase      | The standby                                  | Timeout                         |
+|------------|----------------------------------------------|---------------------------------|
+| preparing  | is being started, or the job does not run    | the source's slack              |
+| preloading | loads the newest commit while the job runs   | the link's, and the slack       |
+| logging    | waits for a cut from which the source logs   | likewise                        |
+| shadowing  | loads that cut's bundle, and replays the log | likewise, and its lag must fall |
+| deferred   | leaves the link to a commit's first copies   | the source's slack              |
+| copying    | loads the bundle of a switch or of a hold    | the link's and the step timeout |
 
-The takeover ends when the standby has the state of the hold, and the route changes.
+The takeover ends when the standby has the state of that bundle, and the route changes. Any phase
+can lead to "copying": the earlier ones only put pages on the standby that it then need not fetch.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from tideover.protocol.messages import Route, TakeoverPhase
 
@@ -21,25 +25,49 @@ class Takeover:
     Attributes:
         target: The standby's route.
         changed_at: When the phase began.
+        base_id: The checkpoint from which the source logs and the shadow runs, while they should.
         is_speculative: The standby is needed only if the group's suspected node is lost. It stays
             in the phase "preparing", and its failure has no effect.
+        first_lag: The time and the value of the shadow's first reported lag.
     """
 
     target: Route
     changed_at: float
     phase: TakeoverPhase = "preparing"
+    base_id: str | None = None
     is_speculative: bool = False
+    first_lag: tuple[float, float] | None = None
+    started_at: float = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.started_at = self.changed_at
 
     @property
     def needs_hold(self) -> bool:
-        """Whether the job should hold for the standby."""
+        """Whether the group should stop for the standby."""
         return self.phase == "copying"
+
+    @property
+    def is_precopying(self) -> bool:
+        """Whether the standby obtains pages while the job runs."""
+        return self.phase in ("preloading", "logging", "shadowing")
 
     def set_speculative(self, is_speculative: bool) -> None:
         """Note whether the group's node is only suspected."""
         self.is_speculative = is_speculative
 
+    def set_base(self, base_id: str | None) -> None:
+        """Order the log and the shadow from the checkpoint `base_id`, or end both with None."""
+        self.base_id, self.first_lag = base_id, None
+
+    def note_lag(self, lag_seconds: float, now: float) -> tuple[float, float]:
+        """Apply a sample of the shadow, and return `first_lag`."""
+        self.first_lag = self.first_lag or (now, lag_seconds)
+        return self.first_lag
+
     def enter_phase(self, phase: TakeoverPhase, now: float) -> None:
         """Change the phase, or stay in it."""
         if phase != self.phase:
             self.phase, self.changed_at = phase, now
+        if phase == "preparing":
+            self.set_base(None)

@@ -11,18 +11,22 @@ from tideover.protocol.coordinator.inventory import Inventory
 from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.coordinator.plan import RankMap
+from tideover.protocol.coordinator.precopy import Precopy
 from tideover.protocol.coordinator.takeover import Takeover
 from tideover.protocol.messages import (
     FirstCopy,
     InstanceOrder,
     Route,
+    Source,
+    TakeoverPhase,
     TakeoverState,
 )
+from tideover.protocol.takeover_policy import SWITCH_SLACK_LATENCIES
 
 
 @dataclass(eq=False)
 class Takeovers:
-    """Keeps a `Takeover` for each group that must move, and switches its route at a hold.
+    """Keeps a `Takeover` for each group that must move, and changes its route while it is stopped.
 
     Attributes:
         by_group: The takeovers. `_hosts` reads the same dict.
@@ -37,6 +41,7 @@ class Takeovers:
     _map: RankMap
     _hosts: Hosts
     _checkpoints: Checkpoints
+    _precopy: Precopy
     by_group: dict[int, Takeover]
     paused_since: float | None = None
     _busy_target_ids: set[str] = field(default_factory=set)
@@ -46,24 +51,34 @@ class Takeovers:
         return group in self.by_group and self.by_group[group].target == route
 
     def list_ready_groups(self) -> list[int]:
-        """Return the groups whose standby needs the job to hold."""
+        """Return the groups that should stop for their standbys."""
         return [group for group, takeover in self.by_group.items() if takeover.needs_hold]
 
     def is_hold_due(self) -> bool:
-        """Return whether to hold for the ready standbys. A burst of takeovers shares one hold."""
+        """Return whether to stop for the ready standbys. A burst of takeovers shares one stop."""
         ready_groups = self.list_ready_groups()
         if not ready_groups or self._checkpoints.hold is not None:
             return bool(ready_groups)
-        are_all_ready = all(
-            item.needs_hold or item.is_speculative for item in self.by_group.values()
-        )
-        return are_all_ready or not all(
-            self._environment.now - self.by_group[group].changed_at
-            <= self._costs.transfer_timeout_seconds
-            and (owner := self._map.get_owner(group))
-            and owner.slack_seconds > self._costs.compute_first_copy_latency(owner)
-            for group in ready_groups
-        )
+        owners = map(self._map.get_owner, ready_groups)
+        if not all(owner and self._precopy.has_time(owner) for owner in owners):
+            return True
+        is_awaited = any(item.is_precopying for item in self.by_group.values())
+        return not (is_awaited or self._is_burst_open(("preparing", "deferred")))
+
+    def is_base_due(self) -> bool:
+        """Return whether shadows wait for a checkpoint. A burst of takeovers shares one."""
+        is_needed = any(item.phase == "logging" for item in self.by_group.values())
+        return is_needed and not self._is_burst_open(("preparing", "preloading"))
+
+    def has_failed_pull(self, checkpoint_id: str) -> bool:
+        """Return whether a standby has failed to load the checkpoint from its source."""
+        standbys = (self._members.get_instance(item.target) for item in self.by_group.values())
+        return any(item and item.failed_pull_id == checkpoint_id for item in standbys)
+
+    def has_time_for_switch(self) -> bool:
+        """Return whether a switch of the ready groups can end before any last safe moment."""
+        owners = (owner for _, owner in self.list_warned_owners())
+        return all(self._precopy.has_time(owner, SWITCH_SLACK_LATENCIES) for owner in owners)
 
     def list_warned_owners(self) -> list[tuple[int, Member]]:
         """Return each group on a node with a deadline, and that node, earliest deadline first."""
@@ -85,27 +100,43 @@ class Takeovers:
 
     def create_order(self, group: int, route: Route) -> InstanceOrder:
         """Return an instance's order, with the checkpoint that it loads outside the generation."""
-        hold, commit = self._checkpoints.hold, self._log.tail.newest_commit
-        position = digest = None
-        seconds_at_risk = 0.0
-        if self.is_standby(group, route):
-            if hold is not None and group in hold.summaries and self.by_group[group].needs_hold:
-                position, digest = hold.checkpoint_id, hold.digests.get(group)
-                seconds_at_risk = hold.summaries[group].seconds_at_risk
-        else:
+        hold = self._checkpoints.hold or self._checkpoints.switch
+        commit, takeover = self._log.tail.newest_commit, self.by_group.get(group)
+        position = digest = source = None
+        seconds_at_risk, base_id = 0.0, takeover.base_id if takeover else None
+        if takeover is None or takeover.target != route:
             position = self._map.header.position
-            if commit is not None and commit.checkpoint_id == position:
-                digest = commit.digests[group]
-        return InstanceOrder(route.instance_id, group, position, digest, seconds_at_risk)
+        elif takeover.phase == "preloading" and commit is not None:
+            position = commit.checkpoint_id
+        elif takeover.phase == "shadowing":
+            position = base_id
+        elif takeover.needs_hold and hold is not None and group in hold.summaries:
+            position, digest = hold.checkpoint_id, hold.digests.get(group)
+            seconds_at_risk = hold.summaries[group].seconds_at_risk
+            if (
+                hold is self._checkpoints.switch
+                and base_id
+                and (owner := self._map.get_owner(group))
+            ):
+                source = Source(owner.node_id, owner.node.address)
+        if commit is not None and commit.checkpoint_id == position:
+            digest = commit.digests[group]
+        return InstanceOrder(
+            route.instance_id, group, position, digest, seconds_at_risk, base_id, source
+        )
 
     def export_states(self) -> dict[int, TakeoverState]:
         """Return the takeovers in the form that a successor adopts."""
-        return {key: TakeoverState(item.target, item.phase) for key, item in self.by_group.items()}
+        return {
+            group: TakeoverState(item.target, item.phase, item.base_id)
+            for group, item in self.by_group.items()
+        }
 
     def adopt_states(self, states: dict[int, TakeoverState]) -> None:
         """Continue the takeovers of the coordinator that delegated its role."""
         for group, state in states.items():
-            self.by_group[group] = Takeover(state.target, self._environment.now, state.phase)
+            now = self._environment.now
+            self.by_group[group] = Takeover(state.target, now, state.phase, state.base_id)
 
     def release_standby(self, group: int) -> Route | None:
         """End the group's takeover, if it has one, and return the standby's route."""
@@ -130,9 +161,9 @@ class Takeovers:
                 del self.by_group[group]
 
     def switch_routes(self) -> None:
-        """Route each group to its standby once that has the state of the hold."""
-        hold = self._checkpoints.get_captured_hold()
-        if hold is None:
+        """Route each group to its standby once that has the state of the hold or the switch."""
+        hold = self._checkpoints.hold or self._checkpoints.switch
+        if hold is None or not hold.is_captured:
             return
         routes: dict[int, Route | None] = {}
         for group, takeover in list(self.by_group.items()):
@@ -148,7 +179,7 @@ class Takeovers:
                     source_id=source.node_id,
                     target_id=takeover.target.node_id,
                     step=hold.summaries[group].step,
-                    method="copy",
+                    method="live" if takeover.base_id else "copy",
                 )
             )
         if routes:
@@ -214,14 +245,31 @@ class Takeovers:
         now = self._environment.now
         takeover.set_speculative(self._is_speculative(group))
         # An instance that returns from a partition is still "running", in an old generation.
-        is_prepared = standby is not None and standby.phase in ("held", "loading", "running")
-        if owner is None or not is_prepared or takeover.is_speculative:
+        is_prepared = standby is not None and standby.phase not in ("starting", "failed")
+        if owner is None or standby is None or not is_prepared or takeover.is_speculative:
             takeover.enter_phase("preparing", now)
-        elif not takeover.needs_hold:
+        elif takeover.needs_hold:
+            self._precopy.drop_late_shadow(takeover, standby)
+        elif takeover.phase == "deferred" or not self._precopy.advance_takeover(
+            takeover, standby, owner
+        ):
             is_target_busy = takeover.target.node_id in self._busy_target_ids
             needs_links = is_target_busy or self._holds_unprotected_commit(owner)
             is_deferred = needs_links and owner.slack_seconds > 0
             takeover.enter_phase("deferred" if is_deferred else "copying", now)
+
+    def _is_burst_open(self, awaited_phases: tuple[TakeoverPhase, ...]) -> bool:
+        """Return whether a takeover has just started, or is in `awaited_phases` and not overdue."""
+        now, costs = self._environment.now, self._costs
+        return any(
+            now - item.started_at < costs.latency_seconds
+            or (
+                item.phase in awaited_phases
+                and now - item.changed_at <= costs.transfer_timeout_seconds
+            )
+            for item in self.by_group.values()
+            if not item.is_speculative
+        )
 
     def _holds_unprotected_commit(self, member: Member) -> bool:
         """Return whether the member has a commit's bundle that waits for its first copy."""

@@ -67,6 +67,7 @@ class Transfers:
     _urgent_uploads: set[BundleKey] = field(default_factory=set)
     _deferrable: set[tuple[str, BundleKey]] = field(default_factory=set)
     _load_source_ids: set[str] = field(default_factory=set)
+    _reserved_ids: set[str] = field(default_factory=set)
     _sole_upload_id: str | None = None
     _are_uploads_deferred: bool = False
     _refused_keys: set[BundleKey] = field(default_factory=set)
@@ -83,6 +84,7 @@ class Transfers:
             self.needed_ids,
             self._deferrable,
             self._load_source_ids,
+            self._reserved_ids,
             self._urgent_uploads,
         ):
             orders.clear()
@@ -114,7 +116,7 @@ class Transfers:
         }
         first_copies.assign_links(uploader_ids)
         for node_id, key in self._deferrable:
-            if first_copies.is_link_used(node_id):
+            if first_copies.is_link_used(node_id) or node_id in self._reserved_ids:
                 self.fetches[node_id].pop(key, None)
         if first_copies.copies or uploader_ids:
             self._withdraw_busy_sources(uploader_ids)
@@ -179,6 +181,16 @@ class Transfers:
         self.fetch(node_id, key, digest)
         if (order := self.fetches[node_id].get(key)) and (source := order.sources[0]):
             self._load_source_ids.add(source.node_id)
+
+    def prefetch(self, node_id: str, key: BundleKey, digest: str | None) -> None:
+        """Have the node obtain a bundle that nothing waits for, after any first copies."""
+        if not self._inventory.lacks_safe_copy(key):
+            self._deferrable.add((node_id, key))
+            self.fetch(node_id, key, digest)
+
+    def reserve_link(self, node_id: str) -> None:
+        """Send the node nothing but loads and first copies."""
+        self._reserved_ids.add(node_id)
 
     def keep_holders(self, key: BundleKey) -> None:
         """Keep the bundle's holders from being dismissed."""
