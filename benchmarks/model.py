@@ -2,6 +2,8 @@
 
     python -m benchmarks.model DIRECTORY [--nodes 1] [--ranks-per-node 4] MODE -- ./model in.nml
 
+--turns SYMBOL       Compares the time per call of that MPI routine, such as `mpi_allreduce_`, as
+                     `benchmarks.turns` describes. The run must outlast all rounds.
 --timer PATTERN      Compares the seconds of the model's own timer, which the pattern's group has.
 --step-line PATTERN  Compares the mean time between the lines that match, as they arrive. With
                      `--restore`, tideover moves every rank first, and only later lines count.
@@ -22,6 +24,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from benchmarks import turns
 from benchmarks.runs import JOB_NAME, create_mpich_environment, create_tideover_command
 from tideover.protocol import history
 from tideover.store.event_log import read_events
@@ -151,9 +154,11 @@ def parse_options():
     add, add_mode = parser.add_argument, parser.add_mutually_exclusive_group(required=True)
     add("directory", type=Path)
     add("command", nargs="+")
-    add("--nodes", type=int, default=1)
-    add("--ranks-per-node", type=int, default=4)
+    turns.add_options(parser)
+    parser.set_defaults(nodes=1)
     add("--repeats", type=int, default=3)
+    add("--first-call", type=int, default=2000, help="the call at which the turns start")
+    add_mode.add_argument("--turns", metavar="SYMBOL")
     add_mode.add_argument("--timer", metavar="PATTERN")
     add_mode.add_argument("--step-line", metavar="PATTERN")
     add_mode.add_argument("--faults", type=float, metavar="SECONDS")
@@ -168,6 +173,10 @@ def parse_options():
 
 def main():
     options = parse_options()
+    if options.turns:
+        arguments = options.directory, options.command, options.turns, options.first_call
+        with turns.start_model_jobs(options, *arguments) as jobs:
+            return turns.measure_workload(jobs, options.turns, options)
     cores = sorted(os.sched_getaffinity(0))[-options.nodes * options.ranks_per_node :]
     os.sched_setaffinity(0, cores)
     seconds, extra_seconds = [], []

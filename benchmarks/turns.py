@@ -2,8 +2,8 @@
 
 While one job runs, all processes of the others are suspended, agents included. So each job has the
 cores to itself, and a change of the machine's speed affects all alike. A figure is the ratio of the
-total times, with a 95% bootstrap interval over the rounds. `programs/turn_client.py` is the ranks'
-side.
+total times, with a 95% bootstrap interval over the rounds. The ranks' side is
+`programs/turn_client.py`, or `programs/model_turns.c` in an unmodified model.
 
 Idle agents wake at whole seconds of the wall clock, so turns of random length sample them fairly.
 Timers that fall due during a suspension fire before the next turn, which hides some of their work.
@@ -15,6 +15,7 @@ import contextlib
 import json
 import os
 import random
+import shutil
 import socket
 import subprocess
 import sys
@@ -94,43 +95,66 @@ class Job:
         self.process.wait()
 
 
-def list_runtimes(options, cores):
-    """Return the command prefix and the environment of each runtime, by name."""
+def list_runtimes(options, cores, mpiexec):
+    """Return the command prefix, the environment and the interpreter of each runtime, by name."""
     rank_count = str(options.nodes * options.ranks_per_node)
     binding = "user:" + ",".join(map(str, cores[: int(rank_count)]))
-    mpich = (
-        [Path(sys.executable).with_name("mpiexec"), "-n", rank_count, "-bind-to", binding],
-        create_mpich_environment(options.nodes),
-    )
-    runtimes = {REFERENCE_NAME: ([*mpich[0], sys.executable], mpich[1])}
+    prefix = [mpiexec, "-n", rank_count, "-bind-to", binding]
+    environment = create_mpich_environment(options.nodes) if options.nodes > 1 else {}
+    runtimes = {REFERENCE_NAME: (prefix, environment, sys.executable)}
     if options.control:
         runtimes["control"] = runtimes[REFERENCE_NAME]
     if options.open_mpi:
         launcher = [Path(options.open_mpi).with_name("mpiexec"), "--allow-run-as-root"]
         placement = ["--map-by", f"pe-list={binding[5:]}:ordered", "--bind-to", "core"]
-        runtimes["Open MPI"] = [*launcher, "-n", rank_count, *placement, options.open_mpi], {}
+        runtimes["Open MPI"] = [*launcher, "-n", rank_count, *placement], {}, options.open_mpi
     layout = ["--nodes", str(options.nodes), "--ranks-per-node", str(options.ranks_per_node)]
     for name, python in (("other", options.other), ("tideover", sys.executable)):
         if python:
             command = [python, "-m", "tideover", "run", *layout, *TIDEOVER_OPTIONS]
-            runtimes[name] = [*command, *options.option], {}
+            runtimes[name] = [*command, *options.option], {}, python
     return runtimes
 
 
-@contextlib.contextmanager
 def start_jobs(options, program, arguments=()):
-    """Start `program` under each runtime, and yield the suspended jobs."""
+    """Start the Python `program` under each runtime. The context has the suspended jobs."""
+
+    def prepare_command(python, port, _directory):
+        return [python, PROGRAM_DIRECTORY / program, port, *arguments]
+
+    return _start_jobs(options, Path(sys.executable).with_name("mpiexec"), prepare_command)
+
+
+def start_model_jobs(options, model_directory, command, routine, first_call):
+    """The same for an unmodified model, whose unit of work is a call of the symbol `routine`."""
+
+    def prepare_command(_python, port, directory):
+        shutil.copytree(model_directory, directory, symlinks=True, dirs_exist_ok=True)
+        library = Path(directory, "model_turns.so")
+        definitions = f"-DROUTINE={routine}", f"-DPORT={port}", f"-DFIRST_TURN_CALL={first_call}"
+        source = PROGRAM_DIRECTORY / "model_turns.c"
+        subprocess.run(
+            ["gcc", "-O2", "-shared", "-fPIC", *definitions, source, "-o", library], check=True
+        )
+        return ["env", f"LD_PRELOAD={library}", *command]
+
+    return _start_jobs(options, "mpiexec", prepare_command)
+
+
+@contextlib.contextmanager
+def _start_jobs(options, mpiexec, prepare_command):
     core_count = options.nodes * options.ranks_per_node + options.free_cores
     cores = sorted(os.sched_getaffinity(0))[options.first_core :][:core_count]
     with contextlib.ExitStack() as stack:
         jobs = []
-        for name, (prefix, environment) in list_runtimes(options, cores).items():
+        for name, (prefix, environment, python) in list_runtimes(options, cores, mpiexec).items():
             directory = stack.enter_context(tempfile.TemporaryDirectory())
             listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
             listener.settimeout(START_TIMEOUT_SECONDS)
             port = listener.getsockname()[1]
-            variables = {"MPI4PY_RC_THREAD_LEVEL": "funneled", "OPENBLAS_NUM_THREADS": "1"}
-            command = [*prefix, PROGRAM_DIRECTORY / program, port, *arguments]
+            variables = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS"), "1")
+            variables["MPI4PY_RC_THREAD_LEVEL"] = "funneled"
+            command = [*prefix, *prepare_command(python, port, directory)]
             process = subprocess.Popen(
                 ["taskset", "--cpu-list", ",".join(map(str, cores)), *map(str, command)],
                 cwd=directory,

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from tests.filesystem.channel import receive_object, send_object
 from tideover.errors import ProgramError
+from tideover.filesystem.event_loop import ServerLoop
 from tideover.filesystem.file_system import FileSystem
 from tideover.filesystem.inputs.scanner import read_extended_attributes
 
@@ -17,7 +18,7 @@ BLOCK_BYTES = 1 << 16
 
 
 class MemoryContents:
-    """Every call suspends once, as a real store's may."""
+    """Every call suspends once, as a real store's may, except for a write within the capacity."""
 
     def __init__(self, blocks):
         self.blocks, self.write_error = blocks, None
@@ -30,7 +31,8 @@ class MemoryContents:
         return data[start : start + size]
 
     async def write(self, inode, offset, data):
-        await asyncio.sleep(0)
+        if len(data) > self.get_write_capacity(inode, offset):
+            await asyncio.sleep(0)
         if self.write_error:
             raise self.write_error
         self._store(inode, offset, data)
@@ -46,6 +48,12 @@ class MemoryContents:
     def adopt_input(self, inode, path, size):
         with open(path, "rb") as file:
             self._store(inode, 0, file.read(size))
+
+    def get_write_capacity(self, inode, offset):
+        return 0 if self.write_error or inode % 3 == 0 else BLOCK_BYTES - offset % BLOCK_BYTES
+
+    def get_shared_capacity(self):
+        return BLOCK_BYTES
 
     def delete(self, inode):
         self.blocks.pop(inode, None)
@@ -163,4 +171,4 @@ def run_memory_server(settings, fuse_descriptors, commands, events, snapshot_byt
         MemoryStorage(settings, fuse_descriptors, commands, events, pickle.loads(snapshot_bytes))
         await asyncio.Event().wait()
 
-    asyncio.run(serve())
+    ServerLoop().run_until_complete(serve())

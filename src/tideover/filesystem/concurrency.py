@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 import os
 import traceback
-from collections.abc import AsyncIterator, Callable, Coroutine, Hashable
+import types
+from collections.abc import AsyncIterator, Callable, Coroutine, Generator, Hashable
 from typing import Any
 
 from tideover.errors import CorruptDataError, TideoverError
@@ -24,6 +25,19 @@ class TaskSet:
         task.add_done_callback(self._finish_task)
         return task
 
+    def start_eagerly(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        """Run `coroutine` now, and create a task only if it waits. Until then it has no task."""
+
+        async def resume(awaited: Any) -> None:
+            await _resume_coroutine(coroutine, awaited)
+
+        try:
+            self.start_task(resume(coroutine.send(None)))
+        except StopIteration:
+            pass
+        except Exception as error:
+            self.record_failure(error)
+
     def record_failure(self, error: BaseException) -> None:
         """Stop the job. For a fault of the node, end the process, so that the job rolls back."""
         if isinstance(error, OSError | MemoryError | CorruptDataError):
@@ -42,11 +56,31 @@ class TaskSet:
             self.record_failure(error)
 
 
+@types.coroutine
+def _resume_coroutine(
+    coroutine: Coroutine[Any, Any, None], awaited: Any
+) -> Generator[Any, None, None]:
+    """Continue `coroutine`, whose first `send` has returned `awaited`."""
+    while True:
+        try:
+            try:
+                yield awaited
+            except BaseException as error:
+                awaited = coroutine.throw(error)
+            else:
+                awaited = coroutine.send(None)
+        except StopIteration:
+            return
+
+
 class KeyedMutexes:
     """One fair mutex for each key. Any task may release it."""
 
     def __init__(self) -> None:
         self._waiters: dict[Hashable, list[asyncio.Future[None]]] = {}
+
+    def is_held(self, key: Hashable) -> bool:
+        return key in self._waiters
 
     async def acquire(self, key: Hashable) -> None:
         if key in self._waiters:

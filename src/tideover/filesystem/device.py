@@ -1,7 +1,6 @@
 """Reads the kernel's requests from `/dev/fuse`, and writes the replies."""
 
 import asyncio
-import contextlib
 import dataclasses
 import errno
 import fcntl
@@ -11,6 +10,8 @@ from typing import Any
 
 from tideover.filesystem import kernel_protocol as fuse
 from tideover.filesystem.concurrency import TaskSet
+from tideover.filesystem.deferred_writes import DeferredWrites
+from tideover.filesystem.event_loop import ServerLoop
 from tideover.filesystem.invalidations import InvalidationThreads
 from tideover.filesystem.kernel_protocol import InitFlag, Opcode
 from tideover.filesystem.node_ids import NodeIds
@@ -24,6 +25,7 @@ FuseDescriptors = tuple[int, int]
 
 _MOUNT_POLL_SECONDS = 0.002
 _MAX_BACKGROUND_REQUESTS = 0xFFFF  # The kernel would hold back a RELEASE beyond this count.
+_WRITE = int(Opcode.WRITE)
 _OPCODES_WITHOUT_REPLY = (Opcode.FORGET, Opcode.BATCH_FORGET)
 
 
@@ -47,10 +49,17 @@ def _may_call_peers(request: Request) -> bool:
 
 
 class FuseDevice:
-    """`handlers` answer the requests. The kernel treats ENOSYS for `fsync` as a success."""
+    """`handlers` answer the requests. The kernel treats ENOSYS for `fsync` as a success.
+
+    Attributes:
+        eager_handlers: Those that use no `asyncio.timeout`, and so can start outside a task.
+    """
+
+    deferred_writes: DeferredWrites
 
     def __init__(self, descriptors: FuseDescriptors, node_ids: NodeIds, tasks: TaskSet) -> None:
         self.handlers: dict[int, Handler] = {}
+        self.eager_handlers: set[Handler] = set()
         self.gate = RequestGate()
         self.can_map_direct_files = False
         self._descriptor, self._clone_descriptor = descriptors
@@ -74,25 +83,44 @@ class FuseDevice:
         self._name_threads = InvalidationThreads(self._clone_descriptor, 1)
         body = bytes(self._buffer[fuse.IN_HEADER.size : size]).ljust(fuse.INIT_IN.size, b"\0")
         self._send_reply(fuse.IN_HEADER.unpack_from(self._buffer)[1], 0, self._negotiate(body))
-        asyncio.get_running_loop().add_reader(self._descriptor, self.read_requests)
+        loop = asyncio.get_running_loop()
+        loop.add_reader(self._descriptor, self.read_requests)
+        if isinstance(loop, ServerLoop):
+            loop.set_fast_path(
+                self._descriptor, self._serve_request, self.deferred_writes.apply_writes
+            )
 
     def read_requests(self) -> None:
         """Dispatch every request that the kernel has queued."""
-        while True:
-            try:
-                size = os.readv(self._descriptor, [self._buffer])
-            except BlockingIOError:
-                return
-            except OSError as error:
-                # A read that coincides with the abort of the connection gets ECONNABORTED.
-                if error.errno not in (errno.ENODEV, errno.ECONNABORTED):
-                    raise
-                asyncio.get_running_loop().remove_reader(self._descriptor)  # It is unmounted.
-                return
-            opcode, unique, node_id, pid = fuse.IN_HEADER.unpack_from(self._buffer)
-            body = bytes(self._buffer[fuse.IN_HEADER.size : size])
-            inode = self._node_ids.get_inode(node_id)
-            self._dispatch(opcode, unique, Request(inode, node_id, pid, body))
+        while size := self._read_request():
+            self._dispatch(size, may_start_eagerly=False)
+
+    def _read_request(self) -> int:
+        """Return the size of the request that is now in the buffer, or 0."""
+        try:
+            return os.readv(self._descriptor, [self._buffer])
+        except BlockingIOError:
+            return 0
+        except OSError as error:
+            # A read that coincides with the abort of the connection gets ECONNABORTED.
+            if error.errno not in (errno.ENODEV, errno.ECONNABORTED):
+                raise
+            asyncio.get_running_loop().remove_reader(self._descriptor)  # It is unmounted.
+            return 0
+
+    def _serve_request(self) -> bool:
+        """Return whether the next request was a write that could be deferred."""
+        if not (size := self._read_request()):
+            return False
+        opcode, unique, node_id, _ = fuse.IN_HEADER.unpack_from(self._buffer)
+        body = self._buffer[fuse.IN_HEADER.size : size]
+        # Only a directory has a node id that is not its inode.
+        if opcode == _WRITE and self.deferred_writes.defer_write(node_id, body):
+            self._send_reply(unique, 0, fuse.WRITE_OUT.pack(len(body) - fuse.TRANSFER_IN.size))
+            return True
+        self.deferred_writes.apply_writes()
+        self._dispatch(size, may_start_eagerly=True)
+        return False
 
     async def wait_for_mapped_writes(self) -> bool:
         """Wait for the writes of mapped pages that are queued now. Return whether any was."""
@@ -141,7 +169,10 @@ class FuseDevice:
             flags >> 32,
         )
 
-    def _dispatch(self, opcode: int, unique: int, request: Request) -> None:
+    def _dispatch(self, size: int, *, may_start_eagerly: bool) -> None:
+        opcode, unique, node_id, pid = fuse.IN_HEADER.unpack_from(self._buffer)
+        body = bytes(self._buffer[fuse.IN_HEADER.size : size])
+        request = Request(self._node_ids.get_inode(node_id), node_id, pid, body)
         if opcode == Opcode.INTERRUPT:
             # The kernel restarts an interrupted wait for a lock, but no other request.
             if event := self._lock_waits.get(fuse.UINT64.unpack_from(request.body)[0]):
@@ -160,10 +191,14 @@ class FuseDevice:
             if not isinstance(result, bytes):
                 if opcode != Opcode.SETLKW and _may_call_peers(request):  # `Locks` has that gate.
                     result = self.gate.run_request(result)
-                task = self._tasks.start_task(self._await_reply(unique, result))
-                if opcode == Opcode.WRITE and fuse.is_mapped_write(request.body):
-                    self._mapped_writes.add(task)
+                reply = self._await_reply(unique, result)
+                if opcode == _WRITE and fuse.is_mapped_write(request.body):
+                    self._mapped_writes.add(task := self._tasks.start_task(reply))
                     task.add_done_callback(self._mapped_writes.remove)
+                elif may_start_eagerly and self.handlers[opcode] in self.eager_handlers:
+                    self._tasks.start_eagerly(reply)
+                else:
+                    self._tasks.start_task(reply)
             elif opcode not in _OPCODES_WITHOUT_REPLY:
                 self._send_reply(unique, 0, result)
 
@@ -178,5 +213,7 @@ class FuseDevice:
     def _send_reply(self, unique: int, code: int, body: bytes) -> None:
         self._lock_waits.pop(unique, None)
         header = fuse.OUT_HEADER.pack(fuse.OUT_HEADER.size + len(body), -code, unique)
-        with contextlib.suppress(FileNotFoundError):  # The connection has been aborted.
+        try:  # noqa: SIM105  A context manager costs microseconds in cold caches.
             os.writev(self._descriptor, [header, body])
+        except FileNotFoundError:  # The connection has been aborted.
+            pass

@@ -6,6 +6,7 @@ node. There is one copy of each byte, so a write is visible everywhere once it h
 size grows only after the bytes are stored.
 """
 
+import contextlib
 import errno
 import stat
 from collections.abc import Iterator
@@ -100,6 +101,30 @@ class FileData:
         """Return the new size."""
         home = self._context.placement.get_home(inode)
         return await self._call(home, self.append_data, inode, data, self._group)
+
+    def get_write_capacity(self, inode: int, offset: int | None) -> int:
+        """Return the bytes that `write`, or with None `append`, can take now without a wait."""
+        record = self._inodes.records.get(inode)
+        if record is None or self._context.placement.get_home(inode) != self._group:
+            return 0
+        if record.is_read_only or self._size_mutexes.is_held(inode):
+            return 0
+        if record.host_path is not None and not (record.is_forwarded and record.has_content):
+            return 0
+        offset = record.size if offset is None else offset
+        owner = self._stripes.get(inode, {}).get(offset // STRIPE_BYTES, self._group)
+        if owner != self._group or offset >= MAX_FILE_BYTES or self._caches.delays_write(inode):
+            return 0
+        capacity = self._context.contents.get_write_capacity(inode, offset)
+        return min(capacity, STRIPE_BYTES - offset % STRIPE_BYTES)
+
+    @contextlib.contextmanager
+    def backdate_write(self, inode: int, time_ns: int) -> Iterator[None]:
+        """Give the write in this context the time at which the program made it."""
+        time_ns = max(time_ns, self._inodes.records[inode].ctime_ns + 1)
+        yield
+        record = self._inodes.records.modify(inode)
+        record.mtime_ns = record.ctime_ns = time_ns
 
     async def get_attributes(self, inode: int) -> Attributes:
         return await self._call(

@@ -1,5 +1,6 @@
 """The kernel's requests on open files and directories."""
 
+import contextlib
 import dataclasses
 import errno
 import fcntl
@@ -13,6 +14,7 @@ from tideover.filesystem import kernel_protocol as fuse
 from tideover.filesystem import references
 from tideover.filesystem.concurrency import gather_results
 from tideover.filesystem.context import ServerContext
+from tideover.filesystem.deferred_writes import DeferredWrites, WriteRun
 from tideover.filesystem.device import Request
 from tideover.filesystem.file_data import AttributeChange, FileData
 from tideover.filesystem.kernel_protocol import Opcode
@@ -57,6 +59,10 @@ class FileRequests:
             Opcode.SETLKW: self._handle_setlk,
             Opcode.IOCTL: self._handle_ioctl,
         }
+        self.context.device.eager_handlers |= {self._handle_read, self._handle_write}
+        self.context.device.deferred_writes = DeferredWrites(
+            self._get_write_capacity, self.context.contents.get_shared_capacity, self._apply_run
+        )
 
     async def _handle_create(self, request: Request) -> bytes:
         (flags,), (mode,) = (fuse.UINT32.unpack_from(request.body, offset) for offset in (0, 4))
@@ -108,8 +114,30 @@ class FileRequests:
 
     async def _handle_write(self, request: Request) -> bytes:
         handle, offset, size, _, flags = fuse.TRANSFER_IN.unpack_from(request.body)
-        inode, data = request.inode, request.body[fuse.TRANSFER_IN.size :]
-        is_mapped = fuse.is_mapped_write(request.body)
+        data, is_mapped = request.body[fuse.TRANSFER_IN.size :], fuse.is_mapped_write(request.body)
+        await self._write(request.inode, handle, offset, data, flags, is_mapped=is_mapped)
+        return fuse.WRITE_OUT.pack(size)
+
+    def _get_write_capacity(self, inode: int, handle: int, offset: int, flags: int) -> int:
+        """Return the bytes that `_write` can take now without a wait or an error."""
+        context, session = self.context, self.context.kernel[inode].session
+        if context.is_restoring or not context.device.gate.is_open() or not session:
+            return 0
+        if handle & _CACHED_HANDLE_BIT or session.has_cached_writes:
+            return 0
+        return self.data.get_write_capacity(inode, None if flags & os.O_APPEND else offset)
+
+    def _apply_run(self, inode: int, run: WriteRun) -> None:
+        data = bytes(run.data)
+        write = self._write(inode, run.handle, run.offset, data, run.flags, is_mapped=False)
+        with self.data.backdate_write(inode, run.time_ns), contextlib.suppress(StopIteration):
+            write.send(None)
+            raise AssertionError(f"a deferred write to inode {inode} has waited")
+
+    async def _write(
+        self, inode: int, handle: int, offset: int, data: bytes, flags: int, *, is_mapped: bool
+    ) -> None:
+        size = len(data)
         is_direct = not is_mapped and not handle & _CACHED_HANDLE_BIT
         if is_direct:
             await self.caches.evict_range(inode, offset, 0 if flags & os.O_APPEND else size)
@@ -123,7 +151,6 @@ class FileRequests:
         elif not is_mapped:
             self.caches.finish_cached_write(inode, offset, size)
         self._record_size(inode, end)
-        return fuse.WRITE_OUT.pack(size)
 
     def _record_size(self, inode: int, minimum_size: int) -> None:
         """Follow the kernel's size of the file, up to which a restore may map it."""

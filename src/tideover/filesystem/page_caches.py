@@ -180,6 +180,13 @@ class PageCaches:
                     [self._call(group, self.mark_forwarded, inode) for group in record.holders]
                 )
 
+    def delays_write(self, inode: int) -> bool:
+        """Return whether a write by the home itself would wait for an invalidation or a mutex."""
+        return self._forwarding_mutexes.is_held(inode) or any(
+            group != self._context.placement.group or not registration.is_writable
+            for group, registration in self._registrations.get(inode, {}).items()
+        )
+
     def mark_written(self, inode: int, writer: int) -> None:
         """Call before the group `writer` changes the file with a system call."""
         for group, registration in self._registrations.get(inode, {}).items():

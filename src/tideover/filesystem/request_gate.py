@@ -20,6 +20,9 @@ class RequestGate:
         self._is_open.set()
         self._report_idle: Callable[[], None] | None = None
 
+    def is_open(self) -> bool:
+        return self._is_open.is_set()
+
     async def run_request(self, request: Coroutine[Any, Any, Result]) -> Result:
         """Start `request` once the gate is open."""
         while not self._is_open.is_set():

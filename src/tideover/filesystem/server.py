@@ -1,6 +1,5 @@
 """The process of a group's file server."""
 
-import asyncio
 import os
 import resource
 import traceback
@@ -8,6 +7,7 @@ from typing import NoReturn
 
 from tideover.filesystem.agent_link import AgentLink
 from tideover.filesystem.device import FuseDescriptors
+from tideover.filesystem.event_loop import ServerLoop
 from tideover.filesystem.file_system import FileSystem
 from tideover.filesystem.settings import FileServerSettings
 
@@ -27,7 +27,7 @@ def run_file_server(
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     try:
-        asyncio.new_event_loop().run_until_complete(serve())
+        ServerLoop().run_until_complete(serve())
     except BaseException:
         traceback.print_exc()
         os._exit(1)

@@ -6,13 +6,19 @@ import os
 from tideover.support.libc import Call
 from tideover.tracing.tracee import Tracee
 
-AFFINITY_CALLS = (Call.SCHED_GETAFFINITY, Call.SCHED_SETAFFINITY)
+_SETTING_CALLS = (Call.SCHED_SETAFFINITY, Call.SCHED_SETSCHEDULER, Call.SCHED_SETATTR)
+AFFINITY_CALLS = (
+    *_SETTING_CALLS,
+    *(Call.SCHED_GETAFFINITY, Call.SCHED_GETSCHEDULER, Call.SCHED_GETATTR),
+)
 
 
 class HiddenAffinities:
     """To the program every thread has all CPUs, until it sets an affinity itself.
 
     So a binding ends before a call reads or sets an affinity, and no new thread inherits it.
+    The same holds for a bound thread's policy, SCHED_BATCH. With that it does not preempt the file
+    server when its reply arrives, while the other ranks wait for theirs.
 
     Attributes:
         cpus: The CPUs of the sandbox.
@@ -23,6 +29,8 @@ class HiddenAffinities:
         self.cpus = os.sched_getaffinity(0)
         self.bound_cpus: dict[int, int] = {}
         self._tracees = tracees
+        self._policy = os.sched_getscheduler(0)
+        self._bound_policy = os.SCHED_BATCH if self._policy == os.SCHED_OTHER else self._policy
         self._has_program_chosen = self._has_bound = False
 
     def bind_thread(self, tid: int, cpu: int) -> bool:
@@ -34,22 +42,22 @@ class HiddenAffinities:
             return False
         self._has_bound = True
         self.bound_cpus[tid] = cpu
-        _set_affinity(tid, {cpu})
+        self._set_affinity(tid, {cpu}, self._bound_policy)
         return True
 
     def release_thread(self, tid: int) -> None:
         """Give `tid` all CPUs, if it is bound."""
         if self.bound_cpus.pop(tid, None) is not None:
-            _set_affinity(tid, self.cpus)
+            self._set_affinity(tid, self.cpus, self._policy)
 
     def add_thread(self, tid: int) -> None:
         """Call before the first instruction of a new thread or process."""
         if self._has_bound and not self._has_program_chosen:
-            _set_affinity(tid, self.cpus)
+            self._set_affinity(tid, self.cpus, self._policy)
 
     def begin_call(self, tracee: Tracee, number: int, target_tid: int) -> None:
         """Prepare one of `AFFINITY_CALLS`."""
-        is_choice = number == Call.SCHED_SETAFFINITY
+        is_choice = number in _SETTING_CALLS
         for tid in (
             self._tracees if is_choice else {target_tid or tracee.tid} & self._tracees.keys()
         ):
@@ -60,11 +68,13 @@ class HiddenAffinities:
 
     def _has_own_affinity(self, tid: int) -> bool:
         try:
-            return os.sched_getaffinity(tid) != self.cpus
+            return (os.sched_getaffinity(tid), os.sched_getscheduler(tid)) != (self.cpus, self._policy)
         except ProcessLookupError:
             return False
 
-
-def _set_affinity(tid: int, cpus: set[int]) -> None:
-    with contextlib.suppress(OSError):  # The thread has ended, or the CPU has left the node's set.
-        os.sched_setaffinity(tid, cpus)
+    def _set_affinity(self, tid: int, cpus: set[int], policy: int) -> None:
+        # The thread may have ended, or the CPU may have left the node's set.
+        with contextlib.suppress(OSError):
+            if self._bound_policy != self._policy:
+                os.sched_setscheduler(tid, policy, os.sched_param(0))
+            os.sched_setaffinity(tid, cpus)

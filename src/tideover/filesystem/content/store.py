@@ -104,6 +104,17 @@ class ContentStore:
             self._write_block((inode, index), start, rest[: end - start])
             rest = rest[end - start :]
 
+    def get_write_capacity(self, inode: int, offset: int) -> int:
+        """Return the bytes that one `write` takes without a wait, within the shared capacity."""
+        index, start = divmod(offset, BLOCK_BYTES)
+        if inode in self._unread_bases or len(self._get_block((inode, index))) > MAX_EXTENT_COUNT:
+            return 0
+        return BLOCK_BYTES - start
+
+    def get_shared_capacity(self) -> int:
+        """Return the bytes that writes to different files take without a wait for the store."""
+        return self._max_dirty_bytes - self._dirty_bytes
+
     async def truncate(self, inode: int, size: int) -> None:
         """Make all bytes from `size` on a hole."""
         if (base := self._bases.get(inode)) and size < base.size:
