@@ -23,6 +23,7 @@ from mpi4py import MPI
 comm, seen = MPI.COMM_WORLD, set()
 
 def record_affinity():
+    assert os.sched_getscheduler(0) == os.SCHED_OTHER
     seen.add(len(os.sched_getaffinity(0)))
 
 def record_child():
@@ -76,8 +77,10 @@ def test_each_rank_gets_its_own_core_except_during_a_capture(ranks):
     (first,), (second,) = bound = ranks.update()
     assert first != second
     assert ranks.reports == [(first, second)]
+    assert set(map(os.sched_getscheduler, ranks.pids)) == {os.SCHED_BATCH}
     ranks.binding.suspend()
     assert ranks.update() == [CPUS, CPUS]
+    assert set(map(os.sched_getscheduler, ranks.pids)) == {os.SCHED_OTHER}
     ranks.binding.resume()
     assert ranks.list_affinities() == bound
 

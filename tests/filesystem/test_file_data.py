@@ -48,6 +48,26 @@ def test_concurrent_appends_are_whole_and_ordered(job):
         assert [line for line in lines if line[0] == group] == expected
 
 
+@pytest.mark.parametrize("flags", ["0", "os.O_APPEND"])
+def test_deferred_writes_are_visible_to_every_group_with_their_time(job, flags):
+    """The memory store defers the writes of two in three inodes."""
+    source = f"""
+        import time
+        descriptors = [os.open(f'log{{i}}', os.O_WRONLY | os.O_CREAT | {flags}) for i in range(3)]
+        start_ns = time.time_ns()
+        for index in range(300):
+            os.write(descriptors[index % 3], b'%4d' % index * 3000)
+        end_ns = time.time_ns()
+        time.sleep(0.1)
+        start_ns, end_ns
+    """
+    start_ns, end_ns = job[0].run(source)
+    for group in (1, 0, 2):
+        expected = b"".join(b"%4d" % index * 3000 for index in range(group, 300, 3))
+        assert job[group].run("Path(name).read_bytes()", name=f"log{group}") == expected
+        assert start_ns < job[group].run("os.stat(name).st_mtime_ns", name=f"log{group}") < end_ns
+
+
 def test_groups_write_neighbouring_bytes_of_one_page(job):
     source = """
         descriptor = os.open('f', os.O_RDWR | os.O_CREAT)

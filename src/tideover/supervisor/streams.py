@@ -4,6 +4,7 @@ A line's index counts the rank's lines since its launch, and is part of the chec
 first index after a rollback tells which printed lines it has undone.
 """
 
+import contextlib
 import fcntl
 import os
 from collections.abc import Callable
@@ -17,6 +18,8 @@ MAX_PROGRESS_BYTES = 1 << 16
 # A runtime library prints its backtrace after the cause.
 MAX_QUOTED_LINE_COUNT = 20
 MAX_QUOTED_BYTES = 3000
+# Linux limits the total of a user's pipes to 64 MiB.
+MAX_PIPE_BYTES = 512 << 10
 
 
 class LinePosition(msgspec.Struct, frozen=True):
@@ -62,14 +65,24 @@ class Pipe:
     def __init__(self) -> None:
         self.read_descriptor, self.write_descriptor = os.pipe()
         os.set_blocking(self.read_descriptor, False)
+        self.filled_share = 0.0  # At the last read.
 
     def read_available(self) -> bytes:
         """Return all that the pipe holds."""
+        capacity_bytes = fcntl.fcntl(self.read_descriptor, fcntl.F_GETPIPE_SZ)
         try:
-            capacity_bytes = fcntl.fcntl(self.read_descriptor, fcntl.F_GETPIPE_SZ)
-            return os.read(self.read_descriptor, capacity_bytes)
+            text = os.read(self.read_descriptor, capacity_bytes)
         except BlockingIOError:
-            return b""
+            text = b""
+        self.filled_share = len(text) / capacity_bytes
+        return text
+
+    def grow(self) -> None:
+        """Double the capacity, up to `MAX_PIPE_BYTES` and the user's limit."""
+        capacity_bytes = fcntl.fcntl(self.read_descriptor, fcntl.F_GETPIPE_SZ)
+        if capacity_bytes < MAX_PIPE_BYTES:
+            with contextlib.suppress(PermissionError):
+                fcntl.fcntl(self.read_descriptor, fcntl.F_SETPIPE_SZ, 2 * capacity_bytes)
 
 
 class RankStreams:
@@ -78,7 +91,7 @@ class RankStreams:
     def __init__(
         self, rank: int, position: LinePosition, send: Callable[[messages.Event], None]
     ) -> None:
-        self.stdout, self.stderr = Pipe(), Pipe()
+        self.pipes = self.stdout, self.stderr = Pipe(), Pipe()
         self.lines = LineSplitter(position)
         self._error_tail = b""
         self._rank = rank

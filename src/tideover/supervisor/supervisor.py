@@ -26,6 +26,7 @@ from tideover.supervisor.link_pause import LinkPause
 from tideover.supervisor.pieces import GroupReader, GroupState
 from tideover.supervisor.ranks import RankTrees
 from tideover.supervisor.shadowing import GroupShadow
+from tideover.supervisor.stream_pacing import StreamPacer
 from tideover.supervisor.words import StepWords
 from tideover.support.channel import receive_message, send_message
 from tideover.support.exits import describe_exit
@@ -113,19 +114,21 @@ class Supervisor:
             self._trees.stdin.fileno(): self._trees.stdin.write_available,
             self._mpi.fileno(): self._mpi.handle_events,
         }
-        for streams in self._trees.streams:
-            for pipe in (streams.stdout, streams.stderr):
-                handlers[pipe.read_descriptor] = streams.forward_text
+        pacer = StreamPacer(self._trees.streams)
+        handlers[pacer.fileno()] = pacer.read_available
         for descriptor in handlers:
             selector.register(descriptor, selectors.EVENT_READ)
         while True:
             due_time = min(
                 self._trees.binding.due_time, self._cut.due_time, self._blocked_calls.due_time
             )
-            due_time = min(due_time, self._shadow.due_time, self._link_pause.due_time)
+            due_time = min(
+                due_time, self._shadow.due_time, self._link_pause.due_time, pacer.due_time
+            )
             timeout_seconds = None if due_time == math.inf else due_time - time.monotonic()
             for key, _ in selector.select(timeout_seconds):
                 handlers[key.fd]()
+            pacer.update()
             self._shadow.update()
             self._link_pause.update()
             if self._link_pause.is_draining and self._tracer.fileno() in selector.get_map():

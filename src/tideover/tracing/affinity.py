@@ -68,7 +68,10 @@ class HiddenAffinities:
 
     def _has_own_affinity(self, tid: int) -> bool:
         try:
-            return (os.sched_getaffinity(tid), os.sched_getscheduler(tid)) != (self.cpus, self._policy)
+            return (os.sched_getaffinity(tid), os.sched_getscheduler(tid)) != (
+                self.cpus,
+                self._policy,
+            )
         except ProcessLookupError:
             return False
 
