@@ -7,6 +7,7 @@ import time
 
 from msgspec.structs import replace
 
+from tideover.agent.autogroups import lower_rank_autogroups
 from tideover.agent.cache import capacity
 from tideover.agent.cache.spill import prepare_capture, shrink_cache
 from tideover.agent.context import NodeContext
@@ -52,6 +53,7 @@ class NodeResources:
         self._is_budget_fixed = context.settings.cache_memory_bytes is not None
         self._growth = GrowthEstimator()
         self._known_pids: set[int] = set()
+        self._weighted_pids: set[int] = set()
         self._max_budget_bytes = math.inf
         self._oom_kill_count = count_oom_kills()
         self._pool.measure_budget = self._measure_budget
@@ -65,6 +67,7 @@ class NodeResources:
         while True:
             pool.set_own_bundle_bytes(self._get_own_bundle_bytes() or pool.own_bundle_bytes)
             await run_in_thread(pool.update_budget)
+            self._share_cores()
             share = 1 + TOLERATED_EXCESS_SHARE * (not (self._is_budget_fixed or pool.has_refused))
             if pool.memory_bytes > share * pool.memory_budget_bytes or (
                 pool.page_memory_bytes > share * pool.page_budget_bytes
@@ -114,6 +117,13 @@ class NodeResources:
         else:
             message += ". Use more nodes, or a --cache-directory on a disk"
         return message, NodeFault(message, is_certain=False)
+
+    def _share_cores(self) -> None:
+        """If the ranks have a core each and none is free, leave the agent a share of each."""
+        context, pids = self._context, self._known_pids - self._weighted_pids
+        if pids and context.cache.cores.list_cpus():
+            self._weighted_pids = self._known_pids
+            run_in_thread(lower_rank_autogroups, pids, context.settings.machine_rank_count)
 
     def _get_own_bundle_bytes(self) -> int:
         cache = self._context.cache
