@@ -12,7 +12,7 @@ from tideover.connections.requests import ShadowRequest
 from tideover.protocol import events, instructions
 from tideover.supervisor import messages
 
-# The logs may take this share of the available memory, after it is rounded down for each rank.
+# The logs may take this share of the available memory.
 LOG_MEMORY_SHARE = 0.5
 
 

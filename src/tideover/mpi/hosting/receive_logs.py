@@ -22,8 +22,8 @@ from tideover.transport.engine.state import ReceiveLog, Word
 
 _WORD = struct.Struct("<q")
 _MAX_ARENA_SHARE = 0.25
-# By then the rank has sent its records itself, unless it has begun to compute.
-_REQUEST_DELAY_SECONDS = 1.5 * receive_log.SEND_INTERVAL_NANOSECONDS / 1e9
+# A shadow that has caught up asks all the time. This delay is then its lag.
+_REQUEST_DELAY_SECONDS = 0.003
 _RETRY_SECONDS = 0.001
 
 _libc = ctypes.CDLL(None)
@@ -39,11 +39,10 @@ class LogSender:
         self.connection: socket.socket | None = None
         self._process = process
         process.arena.select()
-        capacity_bytes = min(capacity_bytes, int(process.arena.size * _MAX_ARENA_SHARE))
         self._log = log = create_structure(ReceiveLog)
-        # The heap's blocks are powers of two, and have a header.
-        log.capacity = max(1 << capacity_bytes.bit_length() - 1, 2 * PAGE_SIZE) - PAGE_SIZE
-        log.ring, log.descriptor = heap.allocate(log.capacity), -1
+        log.capacity = min(capacity_bytes, int(process.arena.size * _MAX_ARENA_SHARE))
+        log.write_block = log.send_block = block = receive_log.create_block()
+        block.next, log.descriptor = block, -1
         _libc.pthread_spin_init(ctypes.c_void_p(log.lock), 1)
         process.plane.engine.log = log
 
@@ -59,6 +58,7 @@ class LogSender:
         word = len(data) << receive_log.SIZE_SHIFT | peer_rank << receive_log.RANK_SHIFT
         record = ctypes.create_string_buffer(_WORD.pack(word) + data)
         address = ctypes.addressof(record)
+        self._process.arena.select()
         receive_log.append_record(self._log, address, address + _WORD.size, len(data))
 
     def finish(self) -> None:
@@ -73,12 +73,15 @@ class LogSender:
         if _libc.pthread_spin_trylock(lock):
             return False
         try:
-            is_final, written_count = log.is_final, log.written_count
-            while log.sent_count < written_count:
-                offset = log.sent_count % log.capacity
-                size = min(written_count - log.sent_count, log.capacity - offset)
-                data = (ctypes.c_char * size).from_address(log.ring + offset)
-                log.sent_count += self.connection.send(data, receive_log.SEND_FLAGS)
+            log.next_send_time = 0  # If there is nothing to send now, no further request comes.
+            is_final, end_count = log.is_final, log.written_count
+            while log.sent_count < end_count:
+                size = receive_log.find_unsent_bytes(log)
+                address = log.send_block + _WORD.size + log.send_offset
+                data = (ctypes.c_char * size).from_address(address)
+                receive_log.count_sent_bytes(
+                    log, self.connection.send(data, receive_log.SEND_FLAGS)
+                )
             if is_final:
                 self.connection.shutdown(socket.SHUT_WR)
         except OSError as error:

@@ -290,16 +290,26 @@ class Error(Structure):
     expected: Inline[Header]
 
 
+class LogBlock(Structure):
+    """Precedes bytes of a `ReceiveLog`."""
+
+    next: "LogBlock"
+
+
 class ReceiveLog(Structure):
-    """A ring of the records of `receive_log`. Counts never wrap.
+    """The records of `receive_log`, in a cycle of blocks that grows with the unsent bytes.
 
     Attributes:
+        capacity: The most bytes that may be unsent.
         lock: A `pthread_spinlock_t`, which the rank or the supervisor holds while it sends.
         is_final: No more is recorded.
         descriptor: The connection to the shadow, or -1.
     """
 
-    ring: int
+    write_block: LogBlock
+    write_offset: int
+    send_block: LogBlock
+    send_offset: int
     capacity: int
     written_count: Atomic[int]
     sent_count: Atomic[int]
@@ -307,6 +317,7 @@ class ReceiveLog(Structure):
     is_final: Atomic[int]
     descriptor: int
     next_send_time: int
+    next_send_count: int
 
 
 class Engine(Structure):
