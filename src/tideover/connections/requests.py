@@ -90,6 +90,7 @@ class PiecesRequest(Request, frozen=True):
 
     key: BundleKey
     share_index: int
+    awaits_capture: bool = False  # The sender may not have the bundle yet.
 
 
 AnyRequest = (

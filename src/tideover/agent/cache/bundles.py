@@ -107,6 +107,7 @@ class BundleCache:
         self.active_at = 0.0
         self.balance_lock = asyncio.Lock()
         self._submit = submit
+        self._has_new_capture = asyncio.Event()
 
     @contextlib.contextmanager
     def count_transfer(self) -> Iterator[None]:
@@ -191,6 +192,15 @@ class BundleCache:
         self.release(bundle.key)
         self.bundles[bundle.key] = bundle
         bundle.reference_count += 1
+        self._has_new_capture.set()
+
+    async def wait_for_bundle(self, key: BundleKey, timeout_seconds: float) -> None:
+        """Wait until this node has captured `key`, or for `timeout_seconds`."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                while key not in self.bundles:
+                    self._has_new_capture.clear()
+                    await self._has_new_capture.wait()
 
     async def compute_digests(self, bundle: Bundle) -> None:
         """Index and hash a bundle that `add_unhashed` added, and announce it."""

@@ -10,7 +10,7 @@ import mmap
 import socket
 import threading
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from typing import TypeVar
 
 import msgspec
@@ -19,9 +19,10 @@ from tideover.agent.cache.buffers import Buffer, get_capacity
 from tideover.agent.cache.bundle_pages import Batch, BundlePages, get_page_digests, split_batches
 from tideover.agent.cache.bundles import MIN_SHARE_BYTES, Part, create_entries, list_parts
 from tideover.agent.cache.capacity import belongs_on_disk, check_replica_room
-from tideover.agent.cache.page_index import Digests, PageIds
+from tideover.agent.cache.page_index import Digests, PageIds, Positions
 from tideover.agent.cache.page_store import create_scratch
 from tideover.agent.cache.peer_sender import (
+    CAPTURE_TIMEOUTS,
     Layout,
     PageOrder,
     PartOrder,
@@ -53,14 +54,18 @@ class BundleMissingError(Exception):
 class PeerFetch:
     """Fetches one bundle from one node. The caller owns `buffers`, by piece index, and `pages`."""
 
-    def __init__(self, context: NodeContext, key: BundleKey, source: Source) -> None:
+    def __init__(
+        self, context: NodeContext, key: BundleKey, source: Source, *, awaits_capture: bool = False
+    ) -> None:
         self.buffers: dict[int, Buffer] = {}
         self.pages = BundlePages(context.cache.page_store.index)
         self._context = context
         self._key = key
         self._source = source
         self._connections: list[socket.socket] = []
-        self._is_cancelled = False
+        self._is_cancelled, self._awaits_capture = False, awaits_capture
+        self._pieces: list[memoryview] = []
+        self._piece_bytes = 0
 
     def cancel(self) -> None:
         """Make `run` raise `OSError` soon."""
@@ -72,25 +77,50 @@ class PeerFetch:
     async def run(self, verify_entries: Callable[[list[PieceEntry]], None]) -> list[PieceEntry]:
         """Return the entries of the verified pieces, whose pages the node has."""
         try:
-            layout = await self._open_stream(0)
-            verify_entries(layout.entries)
-            self.pages.changed_count = layout.changed_count
-            bundle_bytes = sum(entry.total_bytes for entry in layout.entries)
-            capacity = sum(get_capacity(entry.byte_count) for entry in layout.entries)
-            check_replica_room(self._context, self, self._key[1], capacity)
-            share_count = self._context.cache.cores.choose_share_count()
-            stream_count = min(share_count, bundle_bytes // MIN_SHARE_BYTES)
-            await gather_all(map(self._open_stream, range(1, stream_count)))
-            try:
-                await self._fetch_pages(await self._fetch_pieces(layout.entries), capacity)
-            except CorruptDataError as error:
-                await self._report_corruption()
-                message = f"the copy from {self._source.node_id} has a wrong digest"
-                raise CorruptDataError(message) from error
-            return layout.entries
+            entries = await self.fetch_pieces(verify_entries)
+            await self.fetch_pages()
+            return entries
         finally:
-            self._context.cache.incoming_bytes.pop(self, None)
-            self._close_streams(is_valid=True)
+            self.close()
+
+    async def fetch_pieces(
+        self, verify_entries: Callable[[list[PieceEntry]], None]
+    ) -> list[PieceEntry]:
+        """Return the entries of the verified pieces. The caller ends with `close`."""
+        layout = await self._open_stream(0)
+        verify_entries(layout.entries)
+        self.pages.changed_count = layout.changed_count
+        self._piece_bytes = sum(get_capacity(entry.byte_count) for entry in layout.entries)
+        check_replica_room(self._context, self, self._key[1], self._piece_bytes)
+        await self._add_streams(sum(entry.byte_count for entry in layout.entries))
+        async with self._reporting_corruption():
+            self._pieces = await self._fetch_pieces(layout.entries)
+        await run_in_thread(self.pages.add_pieces, self._pieces)
+        return layout.entries
+
+    async def fetch_pages(self, indices: list[Positions] | None = None) -> None:
+        """Fetch the pages that the node lacks, among the digests `indices` of each piece."""
+        async with self._reporting_corruption():
+            await self._fetch_pages(indices)
+
+    def close(self) -> None:
+        """No fetch is running."""
+        self._context.cache.incoming_bytes.pop(self, None)
+        self._close_streams(is_valid=True)
+
+    async def _add_streams(self, byte_count: int) -> None:
+        share_count = self._context.cache.cores.choose_share_count()
+        indices = range(len(self._connections), min(share_count, byte_count // MIN_SHARE_BYTES))
+        await gather_all(map(self._open_stream, indices))
+
+    @contextlib.asynccontextmanager
+    async def _reporting_corruption(self) -> AsyncIterator[None]:
+        try:
+            yield
+        except CorruptDataError as error:
+            await self._report_corruption()
+            message = f"the copy from {self._source.node_id} has a wrong digest"
+            raise CorruptDataError(message) from error
 
     async def _report_corruption(self) -> None:
         """Use a new stream, since the sender may be writing to the others."""
@@ -106,12 +136,14 @@ class PeerFetch:
                 connection.send(encode_frame(Verdict(is_valid)))
 
     async def _open_stream(self, share_index: int) -> Layout:
-        network, request = self._context.network, PiecesRequest(self._key, share_index)
+        network = self._context.network
+        request = PiecesRequest(self._key, share_index, self._awaits_capture)
         connection = await network.connect(self._source.node_id, self._source.address, request)
         self._connections.append(connection)
         if self._is_cancelled:
             raise ConnectionAbortedError("the fetch was cancelled")
-        async with asyncio.timeout(network.timeout_seconds):
+        timeout_count = 1 + CAPTURE_TIMEOUTS * self._awaits_capture
+        async with asyncio.timeout(timeout_count * network.timeout_seconds):
             layout = await receive_frame(connection, _layout_decoder)
         if layout is None:
             raise BundleMissingError(f"{self._source.node_id} does not hold it")
@@ -171,14 +203,17 @@ class PeerFetch:
             raise CorruptDataError("a piece has a wrong digest")
         return [self.buffers[index].view[:count] for index, count in enumerate(byte_counts)]
 
-    async def _fetch_pages(self, pieces: list[memoryview], piece_bytes: int) -> None:
+    async def _fetch_pages(self, indices: list[Positions] | None) -> None:
         context, store = self._context, self._context.cache.page_store
-        digests = list(map(get_page_digests, pieces))
+        digests = list(map(get_page_digests, self._pieces))
 
         def select_missing() -> list[PageIds]:
-            self.pages.add_pieces(pieces)
-            store.index.collect_garbage()
-            return self.pages.select_missing()
+            if indices is None:
+                store.index.collect_garbage()
+                return self.pages.select_missing()
+            id_arrays = [ids[item] for ids, item in zip(self.pages.ids, indices, strict=True)]
+            positions = store.index.select_distinct(id_arrays, is_missing_only=True)
+            return [item[selected] for item, selected in zip(indices, positions, strict=True)]
 
         def send_order(connection: socket.socket, batch: Batch) -> tuple[PageIds, Digests]:
             piece_index, indices = batch
@@ -200,7 +235,9 @@ class PeerFetch:
         selections = await run_in_thread(select_missing)
         context.cache.note_fetch(self._key[1], self.pages)
         missing_count = sum(map(len, selections))
-        check_replica_room(context, self, self._key[1], piece_bytes + missing_count * PAGE_BYTES)
+        missing_bytes = missing_count * PAGE_BYTES
+        check_replica_room(context, self, self._key[1], self._piece_bytes + missing_bytes)
+        await self._add_streams(missing_bytes)
         if missing_count > store.memory_room_slots:
             await context.cache.wait_for_captures(context.network.timeout_seconds)
         await self._run_streams(receive_batches, split_batches(selections, len(self._connections)))

@@ -29,6 +29,8 @@ PACED_BYTES = 512 << 10
 UNPACED_BYTES = 1 << 30
 # The receiver may have to allocate its buffers before it reads.
 SENDER_TIMEOUTS = 12
+# For a bundle that is being captured. The receiver waits one failure timeout longer.
+CAPTURE_TIMEOUTS = 4
 _TC_PRIO_BULK = 2  # See tc-prio(8).
 
 
@@ -68,6 +70,8 @@ async def send_pieces(
 ) -> None:
     """Serve one stream. `sendfile` reads the pages late, so they stay pinned until the verdict."""
     cache = context.cache
+    if request.awaits_capture:
+        await cache.wait_for_bundle(request.key, CAPTURE_TIMEOUTS * context.network.timeout_seconds)
     if request.key not in cache.bundles:
         await context.network.reply(connection, None)
         return
