@@ -25,7 +25,7 @@ from pathlib import Path
 
 from tests.filesystem.channel import receive_object, send_object
 from tests.filesystem.memory_storage import run_memory_server
-from tests.image.sections import create_sections
+from tests.image.sections import create_sections, open_sections
 from tideover import image
 from tideover.errors import RetryError, TideoverError
 from tideover.filesystem.settings import FileServerSettings
@@ -138,8 +138,7 @@ class Supervisor:
             self._start_ranks()
             remaining_count = self._plan.captures_per_step
         else:
-            sections = [memoryview(section) for section in checkpoint.sections]
-            with self._measure_duration("restore"):
+            with open_sections(checkpoint.sections) as sections, self._measure_duration("restore"):
                 pids = image.restore_trees(self._context, checkpoint.metadata, sections)
             self._context.root_pids = pids
             self._result.restore_count += 1
@@ -364,6 +363,9 @@ def run_incarnations(plan):
             result, checkpoint = serve_incarnation(pid, connection, retainer_channel, pool, tracer)
         if checkpoint is None:
             return result
+        pool.start_survey()
+        for _ in range(generator.choice((0, 1, 1000))):
+            pool.continue_survey()
         if plan.edit_image:
             checkpoint.metadata = plan.edit_image(plan, checkpoint.metadata)
 

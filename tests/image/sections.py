@@ -14,6 +14,7 @@ from tideover.image.page_writing import (
     SectionTarget,
     compute_section_bound,
 )
+from tideover.image.sections import PageSections, SectionFile
 from tideover.paging.slots import DISK_SLOT, MAX_EXTENT_PAGES
 from tideover.support.libc import create_memory_file
 
@@ -92,3 +93,16 @@ class RecordingStore:
             pages.append(page)
         self._bases[section_index] = digests, pages
         return pages
+
+
+@contextlib.contextmanager
+def open_sections(sections):
+    """Yield the `PageSections` of a list of sections that hold their own pages."""
+    with contextlib.ExitStack() as stack:
+        files = []
+        for section in sections:
+            stack.callback(os.close, descriptor := create_memory_file("test"))
+            files.append(
+                SectionFile(descriptor, PAGE_BYTES, os.pwrite(descriptor, section, PAGE_BYTES))
+            )
+        yield stack.enter_context(PageSections(files))

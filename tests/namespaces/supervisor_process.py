@@ -11,7 +11,7 @@ from unittest import mock
 
 from tests.filesystem.channel import receive_object, send_object
 from tests.filesystem.memory_storage import run_memory_server
-from tests.image.sections import RecordingStore, create_sections
+from tests.image.sections import RecordingStore, create_sections, open_sections
 from tideover import image
 from tideover.errors import TideoverError
 from tideover.filesystem import kernel_protocol
@@ -120,8 +120,8 @@ class Requests:
         return data, self._store.copied_count, not fallback.called
 
     def restore(self, metadata, sections):
-        views = [memoryview(section) for section in sections]
-        self._context.root_pids = image.restore_trees(self._context, metadata, views)
+        with open_sections(sections) as pages:
+            self._context.root_pids = image.restore_trees(self._context, metadata, pages)
         self._attach_server()
         self.tracer.thaw()
 

@@ -94,7 +94,7 @@ class PieceReader:
         for name, (offset, byte_count) in header.sections.items():
             if not 0 <= offset <= offset + byte_count <= header_offset:
                 raise CorruptDataError(f"section {name!r} exceeds the piece for {label}")
-        self.step = header.step
+        self.step, self.section_ranges = header.step, header.sections
         self.sections = {
             name: piece[offset : offset + byte_count]
             for name, (offset, byte_count) in header.sections.items()

@@ -5,12 +5,15 @@ from tideover.image.context import ImageContext
 from tideover.image.errors import RestoreError
 from tideover.image.records import Clocks, read_clocks
 from tideover.image.restore import restore_trees
+from tideover.image.sections import PageSections, SectionFile
 
 __all__ = [
     "Capture",
     "Clocks",
     "ImageContext",
+    "PageSections",
     "RestoreError",
+    "SectionFile",
     "inspect_trees",
     "read_clocks",
     "restore_trees",

@@ -39,7 +39,6 @@ def _read_oom_adjustment(pid: int) -> int:
 def reset_memory_attributes(process: StoppedProcess, attributes: Attributes) -> bool:
     """Undo what an earlier process has set in the address space. Return False if some remains."""
     batch = CallBatch()
-    batch.add_call(Call.PRCTL, _PR_SET_DUMPABLE, 1)
     batch.add_call(Call.MUNLOCKALL)
     barrier_indices = [
         batch.add_call(Call.MEMBARRIER, command)
@@ -54,8 +53,8 @@ def restore_attributes(
     process: StoppedProcess, attributes: Attributes, restoration: Restoration
 ) -> None:
     """Call before the memory and the descriptors are restored."""
-    leader, batch = process.leader, CallBatch()
-    restoration.pass_file(leader, attributes.working_directory, os.O_PATH)
+    restoration.pass_files(process.leader, [(attributes.working_directory, os.O_PATH)])
+    batch = restoration.calls.get_batch(process.leader)
     batch.add_call(Call.FCHDIR, 0)
     batch.add_call(Call.UMASK, attributes.umask)
     batch.add_call(Call.PRCTL, _PR_SET_CHILD_SUBREAPER, attributes.is_subreaper)
@@ -63,7 +62,6 @@ def restore_attributes(
     for command in attributes.barrier_commands:
         batch.add_call(Call.MEMBARRIER, command)
     arch.add_permission_calls(batch, attributes.permitted_components)
-    leader.run_batch(batch)
     adjustment = _read_oom_adjustment(os.getpid()) + max(attributes.oom_score_adjustment, 0)
     if (adjustment := min(adjustment, 1000)) != _read_oom_adjustment(process.pid):
         procfs.write_file(f"/proc/{process.pid}/oom_score_adj", str(adjustment))

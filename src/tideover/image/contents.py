@@ -6,13 +6,11 @@ import functools
 import os
 import re
 from array import array
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 
-from tideover.checkpoint.pages import PAGE_BYTES, PageReader
-from tideover.errors import CorruptDataError
+from tideover.checkpoint.pages import PAGE_BYTES
 from tideover.image.records import PageRun
-from tideover.paging.page_files import PageFiles
 from tideover.support import procfs
 from tideover.support.alignment import round_up
 from tideover.support.libc import Call, get_address, transfer_memory
@@ -83,42 +81,6 @@ class PagePlan:
             runs.append(PageRun(start, page_count, section, self.page_counts[section]))
             self.page_counts[section] += page_count
         return runs
-
-
-class PageSections:
-    """The sections that a restore reads. `files` has the pages that they leave out."""
-
-    def __init__(self, sections: Sequence[memoryview], files: PageFiles | None = None) -> None:
-        self._readers = [
-            PageReader(section, functools.partial(files.load_pages, index) if files else None)
-            for index, section in enumerate(sections)
-        ]
-
-    def iterate_data(
-        self, runs: Iterable[PageRun], includes_zeros: bool = False
-    ) -> Iterator[tuple[int, memoryview]]:
-        """Yield the offset and the bytes of each part of `runs`."""
-        zero_page = memoryview(bytes(PAGE_BYTES))
-        for run in runs:
-            if run.section >= len(self._readers):
-                raise CorruptDataError(f"the image lacks its page section {run.section}")
-            reader = self._readers[run.section]
-            for offset, size, data in reader.iterate_runs(run.first_page, run.page_count):
-                start = run.offset + offset
-                if data is not None:
-                    yield start, data
-                elif includes_zeros:
-                    for page_offset in range(start, start + size, PAGE_BYTES):
-                        yield page_offset, zero_page
-
-    def write_runs(
-        self, descriptor: int, runs: Iterable[PageRun], includes_zeros: bool = False
-    ) -> None:
-        """Write `runs` at their offsets in the file `descriptor`."""
-        for offset, data in self.iterate_data(runs, includes_zeros):
-            while data:
-                byte_count = os.pwrite(descriptor, data, offset)
-                offset, data = offset + byte_count, data[byte_count:]
 
 
 @contextlib.contextmanager

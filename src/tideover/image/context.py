@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from tideover.image.records import MemoryArea
 from tideover.support.procfs import Mapping
@@ -12,16 +12,28 @@ from tideover.tracing.tracer import Tracer
 SUPERVISOR_PID = 1
 
 
+class RetainedMapping(NamedTuple):
+    """From `digests_address`, unless that is 0, each page has its digest, or zeros if unknown."""
+
+    mapping: Mapping
+    digests_address: int
+
+
+class Seed(NamedTuple):
+    """A confined process, whose memory an earlier sandbox's process may have left in any state.
+
+    `mappings` are then the vDSO and those that can be kept. Otherwise there are none.
+    """
+
+    process: StoppedProcess
+    mappings: list[RetainedMapping]
+
+
 class RetainedMemory(Protocol):
     """An address space for each rank's `index`, which outlasts the sandbox."""
 
-    def create_seed(
-        self, index: int, pid: int, stack_limits: tuple[int, int], inherited_descriptor: int
-    ) -> StoppedProcess | None:
-        """Return a confined process in that address space, or None. `pid` is the next pid.
-
-        Its memory is new, or is what an earlier sandbox's process has left in any state.
-        """
+    def create_seed(self, index: int, pid: int, stack_limits: tuple[int, int]) -> Seed | None:
+        """Return a process in that address space, or None. `pid` is the sandbox's next pid."""
 
     def release_memory(self, index: int) -> None:
         """Let the address space end with its last process in the sandbox."""

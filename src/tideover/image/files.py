@@ -12,7 +12,6 @@ from xxhash import xxh3_128
 from tideover.filesystem.references import FileReference, resolve_reference
 from tideover.image.contents import (
     PagePlan,
-    PageSections,
     list_data_ranges,
     open_descriptor,
     open_file_source,
@@ -20,6 +19,7 @@ from tideover.image.contents import (
 from tideover.image.context import ImageContext
 from tideover.image.errors import RestoreError
 from tideover.image.records import File, HostFile, MountFile, SavedFile
+from tideover.image.sections import PageSections
 from tideover.support.libc import Call, call_kernel
 from tideover.support.procfs import Mapping
 
@@ -29,6 +29,7 @@ _MEMORY_FILE_PREFIX = b"/memfd:"
 _MFD_CLOEXEC, _MFD_ALLOW_SEALING = 1, 2
 _F_ADD_SEALS, _F_GET_SEALS, _F_SEAL_FUTURE_WRITE = 1033, 1034, 0x10  # Not in every Python build.
 _DIGEST_BLOCK_BYTES = 1 << 18
+_MAX_SHARED_DESCRIPTOR_COUNT = 512
 
 InodeKey = tuple[int, int]  # Device and inode number.
 
@@ -180,6 +181,7 @@ class RestoredFiles(contextlib.ExitStack):
         self.files = files
         self._context, self._sections = context, sections
         self._saved_paths: dict[int, bytes] = {}
+        self._shared_descriptors: dict[tuple[int, int], int] = {}
 
     def verify_host_files(self) -> None:
         """Raise `RestoreError` unless each file of the host has the content that was in use."""
@@ -242,6 +244,15 @@ class RestoredFiles(contextlib.ExitStack):
             raise RestoreError(
                 f"{os.fsdecode(path)}, which the program had open, does not exist on this node"
             ) from None
+
+    def borrow_file(self, index: int, flags: int, stack: contextlib.ExitStack) -> int:
+        """Like `open_file`, but the description may be a shared one. `stack` closes any other."""
+        if (descriptor := self._shared_descriptors.get((index, flags))) is None:
+            descriptor = self.open_file(index, flags)
+            if flags != os.O_RDWR and len(self._shared_descriptors) < _MAX_SHARED_DESCRIPTOR_COUNT:
+                self._shared_descriptors[index, flags], stack = descriptor, self
+            stack.callback(os.close, descriptor)
+        return descriptor
 
     def restore_attributes(self) -> None:
         """Call once every mapping and socket exists, which seals and times would not allow."""

@@ -197,11 +197,13 @@ class _HierarchyBuilder(_Relations):
         seed = create_seed(self._restoration, index, path[-1], self._reserve_unused_pid)
         if seed is None:
             return None
-        self.created[seed.pid], self._temporary_parents[seed.pid] = seed, None
-        self._sharing_pids |= {seed.pid, *(process.pid for process in path)}
+        pid = seed.process.pid
+        self.created[pid], self._temporary_parents[pid] = seed.process, None
+        self._sharing_pids |= {pid, *(process.pid for process in path)}
+        self._restoration.retained_mappings[path[-1].pid] = seed.mappings
         self._retaining_pids[index] = path[-1].pid
         self._context.tracer.watch_child(root.pid)
-        return seed.leader
+        return seed.process.leader
 
     def _reserve_unused_pid(self) -> int:
         """Return the pid that the next process gets."""

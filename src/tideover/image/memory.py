@@ -1,6 +1,5 @@
 """Restores an address space: its mappings, their flags, and the kernel's bounds."""
 
-import contextlib
 import mmap
 import os
 import struct
@@ -9,13 +8,13 @@ from collections import defaultdict
 from tideover.image import arch
 from tideover.image.contents import Range, list_gaps
 from tideover.image.records import AddressSpace, MemoryArea, SharedSegment
-from tideover.image.retention import select_kept_ranges
+from tideover.image.retention import DIGEST_ADDRESSES, KeptRange, select_kept_ranges
 from tideover.image.state import Restoration
 from tideover.image.vdso import park_vdso, restore_vdso
 from tideover.support import procfs
 from tideover.support.alignment import round_up
 from tideover.support.libc import PAGE_SIZE, Call
-from tideover.tracing.batch import CONTROL_ADDRESSES, CallBatch
+from tideover.tracing.batch import CallBatch
 from tideover.tracing.stopped import StoppedProcess, StoppedThread
 
 # The keys of these tables are VmFlags.
@@ -26,32 +25,34 @@ _MAY_WRITE, _LOCKED, _LOCKED_ON_FAULT = "mw", "lo", "lf"
 SAVED_FLAGS = {*_MAP_FLAGS, *_ADVICE, *_OPTIONAL_ADVICE, _MAY_WRITE, _LOCKED, _LOCKED_ON_FAULT}
 
 _MAP_FIXED, _SHM_RDONLY, _SHM_REMAP = 0x10, 0o10000, 0o40000
-_MADV_GUARD_INSTALL, _MADV_GUARD_REMOVE, _MPOL_DEFAULT = 102, 103, 0
+_MADV_GUARD_INSTALL, _MPOL_DEFAULT = 102, 0
 _PR_SET_MM, _PR_SET_MM_MAP, _PR_SET_VMA = 35, 14, 0x53564D41
 _MEMORY_MAP = struct.Struct("11QQIi")
 _MAX_AUXILIARY_VECTOR_BYTES = 368  # What Linux 5.14 accepts.
-_MAX_OPEN_FILE_COUNT = 256
+_MAX_OPEN_FILE_COUNT = 250
 
 
 def map_address_space(
     process: StoppedProcess, space: AddressSpace, restoration: Restoration
-) -> dict[int, Range]:
+) -> dict[int, KeptRange]:
     """Replace the mappings of `process`. Return the range that an area has kept, by its start.
 
     A kept range has any content, and all others that of a new mapping.
     """
-    leader, batch = process.leader, CallBatch()
-    restoration.pass_file(leader, space.executable, os.O_RDONLY)
-    mappings = procfs.read_mappings(process.pid, has_flags=True)
+    leader, calls = process.leader, restoration.calls
+    retained = restoration.retained_mappings.get(process.pid, [])
+    mappings = [item.mapping for item in retained] or procfs.read_mappings(process.pid)
     attachments = _list_attachments(space.areas, restoration.image.system_v.segments)
     kept_ranges = {
         start: kept
-        for start, kept in select_kept_ranges(space.areas, mappings).items()
-        if not any(low < kept[1] and kept[0] < high for (low, high), _ in attachments)
+        for start, kept in select_kept_ranges(space.areas, retained).items()
+        if not any(low < kept.end and kept.start < high for (low, high), _ in attachments)
     }
-    vdso_parts = park_vdso(batch, mappings)
-    runtime_range = CONTROL_ADDRESSES.start, vdso_parts[-1][2]
-    remaining_ranges = sorted((*kept_ranges.values(), runtime_range))
+    restoration.pass_files(leader, [(space.executable, os.O_RDONLY)])
+    batch = calls.get_batch(leader)
+    vdso = park_vdso(process, batch, mappings)
+    runtime_range = DIGEST_ADDRESSES.start, vdso.parts[-1][2]
+    remaining_ranges = sorted((*(kept[:2] for kept in kept_ranges.values()), runtime_range))
     for start, end in list_gaps((0, arch.USER_END_ADDRESS), remaining_ranges):
         batch.add_call(Call.MUNMAP, start, end - start)
     # The kernel replaces the executable only while the present one is not mapped.
@@ -63,43 +64,46 @@ def map_address_space(
     for area in space.areas:
         if area.file is None and area.segment is None:
             kept = kept_ranges.get(area.start)
-            for gap in list_gaps((area.start, area.end), [kept] if kept else []):
+            for gap in list_gaps((area.start, area.end), [kept[:2]] if kept else []):
                 _add_map_call(batch, area, gap, -1)
-    leader.run_batch(batch)
-    restore_vdso(process, space.vdso, vdso_parts, restoration.sections)
+    restore_vdso(process, space.vdso, vdso, restoration)
     _map_files(leader, space.areas, restoration)
-    _apply_flags(leader, space.areas, kept_ranges)
-    _replace_split_areas(process, space.areas, kept_ranges)
+    batch = calls.get_batch(leader)
+    for area in space.areas:
+        _add_flag_calls(batch, area)
+    for kept in kept_ranges.values():
+        batch.add_optional_call(Call.MBIND, kept.start, kept.end - kept.start, _MPOL_DEFAULT)
     return kept_ranges
 
 
-def lock_memory(process: StoppedProcess, space: AddressSpace) -> None:
+def replace_split_areas(
+    process: StoppedProcess, areas: list[MemoryArea], kept_ranges: dict[int, KeptRange]
+) -> None:
+    """Give up a kept range that has not merged with the rest of its area, as mremap(2) can tell.
+
+    The kernel does not extend a mapping that has been moved. Call once all areas are mapped.
+    """
+    extended_areas = [
+        area
+        for area in areas
+        if (kept := kept_ranges.get(area.start)) and kept[:2] != (area.start, area.end)
+    ]
+    text = b"\n" + procfs.read_file(f"/proc/{process.pid}/maps") if extended_areas else b""
+    for area in extended_areas:
+        bounds = {*kept_ranges[area.start][:2]} - {area.start, area.end}
+        if any(b"\n%08x-" % bound in text for bound in bounds):
+            del kept_ranges[area.start]
+            _add_map_call(batch := CallBatch(), area, (area.start, area.end), -1)
+            _add_flag_calls(batch, area)
+            process.leader.run_batch(batch)
+
+
+def add_lock_calls(batch: CallBatch, space: AddressSpace) -> None:
     """Call once the pages are written."""
-    batch = CallBatch()
     for area in space.areas:
         if _LOCKED in area.flags:
             is_lazy = _LOCKED_ON_FAULT in area.flags or not area.protection
             batch.add_call(Call.MLOCK2, area.start, area.end - area.start, int(is_lazy))
-    if batch.table:
-        process.leader.run_batch(batch)
-
-
-def _replace_split_areas(
-    process: StoppedProcess, areas: list[MemoryArea], kept_ranges: dict[int, Range]
-) -> None:
-    """The kernel does not extend a mapping that mremap(2) has moved, and a program can tell."""
-    extended_areas = [
-        area
-        for area in areas
-        if kept_ranges.get(area.start, (area.start, area.end)) != (area.start, area.end)
-    ]
-    starts = [item.start for item in procfs.read_mappings(process.pid)] if extended_areas else []
-    for area in extended_areas:
-        if any(area.start < start < area.end for start in starts):
-            del kept_ranges[area.start]
-            _add_map_call(batch := CallBatch(), area, (area.start, area.end), -1)
-            process.leader.run_batch(batch)
-            _apply_flags(process.leader, [area], {})
 
 
 def _add_map_call(batch: CallBatch, area: MemoryArea, part: Range, descriptor: int) -> None:
@@ -143,39 +147,22 @@ def _map_files(leader: StoppedThread, areas: list[MemoryArea], restoration: Rest
             areas_by_source[area.file, os.O_RDWR if is_writable else os.O_RDONLY].append(area)
     sources = list(areas_by_source)
     for first in range(0, len(sources), _MAX_OPEN_FILE_COUNT):
-        batch, entries = CallBatch(), []
-        with contextlib.ExitStack() as stack:
-            for number, source in enumerate(sources[first : first + _MAX_OPEN_FILE_COUNT]):
-                descriptor = restoration.files.open_file(*source)
-                stack.callback(os.close, descriptor)
-                entries.append((number, descriptor, False))
-                for area in areas_by_source[source]:
-                    _add_map_call(batch, area, (area.start, area.end), number)
-            restoration.channel.replace_descriptors(leader, entries)
-        leader.run_batch(batch)
+        restoration.pass_files(leader, part := sources[first : first + _MAX_OPEN_FILE_COUNT])
+        batch = restoration.calls.get_batch(leader)
+        for number, source in enumerate(part):
+            for area in areas_by_source[source]:
+                _add_map_call(batch, area, (area.start, area.end), number)
 
 
-def _apply_flags(
-    leader: StoppedThread, areas: list[MemoryArea], kept_ranges: dict[int, Range]
-) -> None:
+def _add_flag_calls(batch: CallBatch, area: MemoryArea) -> None:
     """Call before the pages are written, so that they become huge pages where they were."""
-    batch, required_indices = CallBatch(), []
-    for area in areas:
-        size = area.end - area.start
-        if area.start in kept_ranges:
-            batch.add_call(Call.MADVISE, area.start, size, _MADV_GUARD_REMOVE)
-            batch.add_call(Call.MBIND, area.start, size, _MPOL_DEFAULT)
-        for flag in _ADVICE.keys() & area.flags:
-            required_indices.append(batch.add_call(Call.MADVISE, area.start, size, _ADVICE[flag]))
-        for flag in _OPTIONAL_ADVICE.keys() & area.flags:
-            batch.add_call(Call.MADVISE, area.start, size, _OPTIONAL_ADVICE[flag])
-        for start, end in area.guards:
-            batch.add_call(Call.MADVISE, start, end - start, _MADV_GUARD_INSTALL)
-        if area.name:
-            batch.add_call(Call.PRCTL, _PR_SET_VMA, 0, area.start, size, area.name + b"\0")
-    leader.run_batch(batch, check=False)
-    for index in required_indices:
-        if error_number := -batch.results[index]:
-            raise OSError(
-                error_number, f"madvise in thread {leader.tid}: {os.strerror(error_number)}"
-            )
+    size = area.end - area.start
+    for flag in area.flags:
+        if flag in _ADVICE:
+            batch.add_call(Call.MADVISE, area.start, size, _ADVICE[flag])
+        elif flag in _OPTIONAL_ADVICE:
+            batch.add_optional_call(Call.MADVISE, area.start, size, _OPTIONAL_ADVICE[flag])
+    for start, end in area.guards:
+        batch.add_optional_call(Call.MADVISE, start, end - start, _MADV_GUARD_INSTALL)
+    if area.name:
+        batch.add_optional_call(Call.PRCTL, _PR_SET_VMA, 0, area.start, size, area.name + b"\0")

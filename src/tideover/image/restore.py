@@ -1,34 +1,28 @@
 """Recreates the process trees of an image in a new sandbox."""
 
-from collections.abc import Sequence
-
 from tideover.filesystem.references import finish_restore
 from tideover.image import arch, system_v
 from tideover.image.attributes import restore_attributes, restore_restrictions
-from tideover.image.contents import PageSections
+from tideover.image.call_queue import CallQueue
 from tideover.image.context import ImageContext
 from tideover.image.descriptors.table import restore_descriptors
 from tideover.image.directories import restore_directories
 from tideover.image.errors import RestoreError
 from tideover.image.files import RestoredFiles
 from tideover.image.hierarchy import restore_hierarchy, write_last_pid
-from tideover.image.memory import lock_memory, map_address_space
-from tideover.image.page_restore import MappedSpace, write_pages
+from tideover.image.memory import add_lock_calls, map_address_space, replace_split_areas
+from tideover.image.page_restore import MappedSpace, iterate_indirect_runs, restore_pages
 from tideover.image.records import ProcessState, decode_image
+from tideover.image.sections import PageSections
 from tideover.image.signal_frames import adapt_signal_frames
 from tideover.image.signals import restore_signals
 from tideover.image.state import Restoration
 from tideover.image.threads import restore_thread
-from tideover.image.transfer import DescriptorChannel
-from tideover.paging.page_files import PageFiles
 from tideover.tracing.stopped import StoppedProcess
 
 
 def restore_trees(
-    context: ImageContext,
-    metadata: bytes | memoryview,
-    page_sections: Sequence[memoryview],
-    page_files: PageFiles | None = None,
+    context: ImageContext, metadata: bytes | memoryview, sections: PageSections
 ) -> list[int | None]:
     """Return the pid of each rank, or None if it had exited. The trees are frozen until the thaw.
 
@@ -38,15 +32,15 @@ def restore_trees(
         RestoreError: This node cannot continue the image.
         CorruptDataError: `metadata` or a section is invalid.
     """
-    image, sections = decode_image(metadata), PageSections(page_sections, page_files)
+    image = decode_image(metadata)
     if image.architecture != arch.ARCHITECTURE:
         raise RestoreError(f"the image is for {image.architecture}, not for {arch.ARCHITECTURE}")
     with (
         RestoredFiles(context, image.files, sections) as files,
-        DescriptorChannel(context.first_runtime_descriptor) as channel,
+        CallQueue(context.first_runtime_descriptor) as calls,
     ):
         files.verify_host_files()
-        processes = _restore_image(Restoration(context, image, sections, files, channel))
+        processes = _restore_image(Restoration(context, image, sections, files, calls))
     if context.has_file_server:
         finish_restore()
     context.tracer.restore_state(image.tracer_state, context.saved_directories[-1])
@@ -57,26 +51,38 @@ def restore_trees(
 
 
 def _restore_image(restoration: Restoration) -> list[tuple[StoppedProcess, ProcessState]]:
-    image = restoration.image
+    image, calls = restoration.image, restoration.calls
+    restoration.sections.request_runs(iterate_indirect_runs(image))
     created = restore_hierarchy(restoration)
     processes = [(created[item.pid], item.state) for item in image.processes if item.state]
     restore_directories(image.links, restoration.files)
     system_v.restore_objects(image.system_v, restoration.sections)
-    spaces = []
-    for process, state in processes:
-        restore_attributes(process, state.attributes, restoration)
-        kept_ranges = map_address_space(process, state.address_space, restoration)
-        spaces.append(MappedSpace(process, state.address_space.areas, kept_ranges))
-    restoration.context.kept_page_count = write_pages(spaces, restoration.sections)
-    for process, state in processes:
-        lock_memory(process, state.address_space)
+    calls.open_channels([process for process, _ in processes])
+    _restore_memory(processes, restoration)
     system_v.remove_marked_segments(image.system_v)
     tables = [(process.leader, state.descriptors) for process, state in processes]
     restore_descriptors(tables, restoration)
     restoration.files.restore_attributes()
     for process, state in processes:
-        for thread in state.threads:
-            restore_thread(process.threads[thread.tid], thread, image)
         adapt_signal_frames(process, state, image)
-        restore_signals(process, state.signals)
+        for thread in reversed(state.threads):  # The leader's batch continues below.
+            restore_thread(process.threads[thread.tid], thread, restoration)
+        restore_signals(process, state.signals, calls)
+    calls.run()
     return processes
+
+
+def _restore_memory(
+    processes: list[tuple[StoppedProcess, ProcessState]], restoration: Restoration
+) -> None:
+    spaces = []
+    for process, state in processes:
+        restore_attributes(process, state.attributes, restoration)
+        kept_ranges = map_address_space(process, state.address_space, restoration)
+        spaces.append(MappedSpace(process, state.address_space.areas, kept_ranges))
+    restoration.calls.run()
+    for space in spaces:
+        replace_split_areas(*space)
+    restoration.context.kept_page_count = restore_pages(spaces, restoration)
+    for process, state in processes:
+        add_lock_calls(restoration.calls.get_batch(process.leader), state.address_space)

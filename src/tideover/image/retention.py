@@ -2,18 +2,34 @@
 
 import mmap
 from collections.abc import Callable, Mapping, Sequence
+from typing import NamedTuple
 
 from tideover.image.attributes import get_stack_limits, reset_memory_attributes
-from tideover.image.contents import Range
+from tideover.image.context import RetainedMapping, Seed
 from tideover.image.records import MemoryArea, Process
 from tideover.image.state import Restoration
-from tideover.image.vdso import has_whole_vdso
+from tideover.paging.kernel.hashing import DIGEST_BYTES, PAGE_BYTES
 from tideover.support import procfs
-from tideover.tracing.stopped import StoppedProcess
+from tideover.support.address_space import RUNTIME_ADDRESSES
 
+# For the digests of the retained pages. The engine has the lower half of the runtime's addresses.
+DIGEST_ADDRESSES = RUNTIME_ADDRESSES[512 << 30 : 768 << 30]
 # The VmFlags that follow from the protection or the kernel's bookkeeping, or that a restore resets.
 _IGNORED_FLAGS = frozenset(("rd", "wr", "ex", "mr", "mw", "me", "ac", "sd", "gu", "lo", "lf"))
 _KERNEL_NAMES = (b"", b"[heap]", b"[stack]")
+
+
+class KeptRange(NamedTuple):
+    """`digests_address` is that of the first page's digest, or 0."""
+
+    start: int
+    end: int
+    digests_address: int
+
+    def locate_digest(self, address: int) -> int:
+        """Return the address of the digest of the page at `address`, or 0."""
+        offset = (address - self.start) // PAGE_BYTES * DIGEST_BYTES
+        return self.digests_address and self.digests_address + offset
 
 
 def find_retained_path(root: Process, children: Mapping[int, list[Process]]) -> list[Process]:
@@ -25,7 +41,7 @@ def find_retained_path(root: Process, children: Mapping[int, list[Process]]) -> 
     if root.state is not None and len(root.state.threads) == 1:
         live_children = (child for child in children.get(root.pid, ()) if child.state)
         paths += ([root, *find_retained_path(child, children)] for child in live_children)
-    return max(paths, key=lambda path: _count_pages(path[-1]))
+    return max(paths, key=lambda path: _count_pages(path[-1])) if paths[1:] else paths[0]
 
 
 def _count_pages(process: Process) -> int:
@@ -35,44 +51,59 @@ def _count_pages(process: Process) -> int:
 
 def create_seed(
     restoration: Restoration, index: int, process: Process, reserve_pid: Callable[[], int]
-) -> StoppedProcess | None:
+) -> Seed | None:
     """Return a process in an address space of rank `index` that `process` can take over."""
     memory, state = restoration.context.retained_memory, process.state
     if memory is None or state is None:
         return None
     limits = get_stack_limits(state.attributes)
     for _ in range(2):  # The second address space is a new one.
-        if seed := memory.create_seed(index, reserve_pid(), limits, restoration.channel.number):
-            if reset_memory_attributes(seed, state.attributes) and has_whole_vdso(seed.pid):
+        if seed := memory.create_seed(index, reserve_pid(), limits):
+            if reset_memory_attributes(seed.process, state.attributes):
                 return seed
-            restoration.context.tracer.kill_process(seed)
+            restoration.context.tracer.kill_process(seed.process)
             memory.release_memory(index)
     return None
 
 
+def is_keepable(mapping: procfs.Mapping) -> bool:
+    """Return whether an area can keep pages of `mapping`, which has its flags."""
+    is_private_data = mapping.permissions == "rw-p" and not mapping.inode
+    return (
+        is_private_data and mapping.anonymous_bytes > 0 and mapping.start not in RUNTIME_ADDRESSES
+    )
+
+
 def select_kept_ranges(
-    areas: Sequence[MemoryArea], mappings: Sequence[procfs.Mapping]
-) -> dict[int, Range]:
+    areas: Sequence[MemoryArea], mappings: Sequence[RetainedMapping]
+) -> dict[int, KeptRange]:
     """Return for the start of an area the largest part of it that one of `mappings` can serve as.
 
     Both are in address order. Parts of two mappings would not become one mapping.
     """
-    candidates = [item for item in mappings if not item.inode and item.anonymous_bytes]
+    candidates = [item for item in mappings if is_keepable(item.mapping)]
     kept_ranges, first_index = {}, 0
-    for area in filter(_is_keepable, areas):
-        while first_index < len(candidates) and candidates[first_index].end <= area.start:
+    for area in filter(_can_keep_pages, areas if candidates else ()):
+        while first_index < len(candidates) and candidates[first_index].mapping.end <= area.start:
             first_index += 1
         overlaps, index = [], first_index
-        while index < len(candidates) and (mapping := candidates[index]).start < area.end:
+        while index < len(candidates) and candidates[index].mapping.start < area.end:
+            mapping, digests_address = candidates[index]
             if _is_equivalent(mapping, area):
-                overlaps.append((max(mapping.start, area.start), min(mapping.end, area.end)))
+                whole, start = (
+                    KeptRange(mapping.start, mapping.end, digests_address),
+                    max(mapping.start, area.start),
+                )
+                overlaps.append(
+                    KeptRange(start, min(whole.end, area.end), whole.locate_digest(start))
+                )
             index += 1
         if overlaps:
-            kept_ranges[area.start] = max(overlaps, key=lambda item: item[1] - item[0])
+            kept_ranges[area.start] = max(overlaps, key=lambda item: item.end - item.start)
     return kept_ranges
 
 
-def _is_keepable(area: MemoryArea) -> bool:
+def _can_keep_pages(area: MemoryArea) -> bool:
     is_anonymous = area.file is None and area.segment is None and not area.is_shared
     is_data = area.protection == mmap.PROT_READ | mmap.PROT_WRITE
     return is_anonymous and is_data and bool(area.pages)
@@ -80,5 +111,6 @@ def _is_keepable(area: MemoryArea) -> bool:
 
 def _is_equivalent(mapping: procfs.Mapping, area: MemoryArea) -> bool:
     names = (b"[anon:%s]" % area.name,) if area.name else _KERNEL_NAMES
-    has_same_flags = mapping.flags - _IGNORED_FLAGS == {*area.flags} - _IGNORED_FLAGS
-    return mapping.permissions == "rw-p" and mapping.name in names and has_same_flags
+    return (
+        mapping.name in names and mapping.flags - _IGNORED_FLAGS == {*area.flags} - _IGNORED_FLAGS
+    )

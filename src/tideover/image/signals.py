@@ -4,6 +4,7 @@ import signal
 import struct
 
 from tideover.errors import RetryError
+from tideover.image.call_queue import CallQueue
 from tideover.image.records import PosixTimer, Signals
 from tideover.image.state import InspectedProcess
 from tideover.image.timers import (
@@ -14,7 +15,6 @@ from tideover.image.timers import (
     save_timers,
 )
 from tideover.support.libc import Call
-from tideover.tracing.batch import CallBatch
 from tideover.tracing.queries import ACTION_BYTES, SIGNAL_NUMBERS, SIGNAL_SET_BYTES
 from tideover.tracing.stopped import StoppedProcess
 
@@ -59,23 +59,24 @@ def _return_signals_to_timers(pending: dict[int, list[bytes]], timers: list[Posi
                 queue.remove(info)
 
 
-def restore_signals(process: StoppedProcess, signals: Signals) -> None:
+def restore_signals(process: StoppedProcess, signals: Signals, calls: CallQueue) -> None:
     """Call after the process's zombies exist. All its signals are blocked until the thaw."""
-    batch = CallBatch()
+    batch = calls.get_batch(process.leader)
     # The default action discards the SIGCHLD of the processes that the restore has ended.
     batch.add_call(Call.RT_SIGACTION, signal.SIGCHLD, bytes(ACTION_BYTES), 0, SIGNAL_SET_BYTES)
     for index, number in enumerate(SIGNAL_NUMBERS):
         action = signals.actions[index * ACTION_BYTES : (index + 1) * ACTION_BYTES]
-        batch.add_call(Call.RT_SIGACTION, number, action, 0, SIGNAL_SET_BYTES)
-    process.leader.run_batch(batch)
+        if any(action):  # A new process has the default.
+            batch.add_call(Call.RT_SIGACTION, number, action, 0, SIGNAL_SET_BYTES)
     # Only the receiver itself may queue a signal that names the kernel or another sender.
     for tid, queue in signals.pending.items():
-        batch = CallBatch()
+        batch = calls.get_batch(process.threads[tid or process.pid])
         for info in queue:
             number = _SIGNAL_INFO.unpack_from(info)[0]
             if tid == _PROCESS_QUEUE:
                 batch.add_call(Call.RT_SIGQUEUEINFO, process.pid, number, info)
             else:
                 batch.add_call(Call.RT_TGSIGQUEUEINFO, process.pid, tid, number, info)
-        process.threads[tid or process.pid].run_batch(batch)
-    restore_timers(process, signals.interval_timers, signals.posix_timers)
+    if signals.posix_timers or any(map(any, signals.interval_timers)):
+        calls.run()
+        restore_timers(process, signals.interval_timers, signals.posix_timers)

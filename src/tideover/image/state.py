@@ -1,13 +1,15 @@
 """What the handlers of one capture, or of one restore, share."""
 
-import os
-from dataclasses import dataclass
+import contextlib
+from collections.abc import Sequence
+from dataclasses import dataclass, field
 
-from tideover.image.contents import PagePlan, PageSections
-from tideover.image.context import ImageContext
+from tideover.image.call_queue import CallQueue
+from tideover.image.contents import PagePlan
+from tideover.image.context import ImageContext, RetainedMapping
 from tideover.image.files import FileTable, RestoredFiles
 from tideover.image.records import Image
-from tideover.image.transfer import DescriptorChannel
+from tideover.image.sections import PageSections
 from tideover.tracing.queries import ProcessAnswers
 from tideover.tracing.stopped import StoppedProcess, StoppedThread
 
@@ -40,16 +42,21 @@ class InspectedProcess:
 
 @dataclass
 class Restoration:
+    """`retained_mappings` are those of each process, by its pid, that has come from a `Seed`."""
+
     context: ImageContext
     image: Image
     sections: PageSections
     files: RestoredFiles
-    channel: DescriptorChannel
+    calls: CallQueue
+    retained_mappings: dict[int, list[RetainedMapping]] = field(default_factory=dict)
 
-    def pass_file(self, thread: StoppedThread, index: int, flags: int) -> None:
-        """Make the file `index` descriptor 0 in the process of `thread`, and close the others."""
-        descriptor = self.files.open_file(index, flags)
-        try:
-            self.channel.replace_descriptors(thread, [(0, descriptor, False)])
-        finally:
-            os.close(descriptor)
+    def pass_files(self, thread: StoppedThread, sources: Sequence[tuple[int, int]]) -> None:
+        """Replace the descriptors of the process of `thread` by each file's index with its flags.
+
+        Processes may share these descriptions, so none may stay open.
+        """
+        with contextlib.ExitStack() as stack:
+            descriptors = (self.files.borrow_file(*source, stack) for source in sources)
+            entries = [(number, item, False) for number, item in enumerate(descriptors)]
+            self.calls.replace_descriptors(thread, entries)

@@ -7,7 +7,7 @@ import struct
 from collections.abc import Callable, Iterator, Sequence
 from typing import TypeVar
 
-from tideover.image.contents import PagePlan, PageSections, ReadInto, find_shared_ranges
+from tideover.image.contents import PagePlan, ReadInto, find_shared_ranges
 from tideover.image.errors import RestoreError
 from tideover.image.records import (
     MessageQueue,
@@ -16,6 +16,7 @@ from tideover.image.records import (
     SystemVObject,
     SystemVObjects,
 )
+from tideover.image.sections import PageSections
 from tideover.support import procfs
 from tideover.support.alignment import round_up
 from tideover.support.libc import PAGE_SIZE, Call, call_kernel

@@ -10,11 +10,9 @@ import msgspec
 from tideover.errors import RetryError
 from tideover.image import arch
 from tideover.image.errors import refuse_object
-from tideover.image.records import Image, Thread
-from tideover.image.state import InspectedProcess
-from tideover.support import procfs
+from tideover.image.records import Thread
+from tideover.image.state import InspectedProcess, Restoration
 from tideover.support.libc import Call, call_kernel
-from tideover.tracing.batch import CallBatch
 from tideover.tracing.stopped import StoppedThread
 
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_TIMERSLACK = 1, 15, 29
@@ -63,9 +61,9 @@ def _save_thread(thread: StoppedThread, inspected: InspectedProcess) -> Thread:
     )
 
 
-def restore_thread(thread: StoppedThread, saved: Thread, image: Image) -> None:
+def restore_thread(thread: StoppedThread, saved: Thread, restoration: Restoration) -> None:
     """Call once the memory is restored. It drops the capability that the restore has needed."""
-    batch = CallBatch()
+    batch = restoration.calls.get_batch(thread)
     batch.add_call(Call.CAPSET, _CAPABILITY_HEADER, _NO_CAPABILITIES)
     batch.add_call(Call.PRCTL, _PR_SET_NAME, saved.name)
     stack_address, stack_flags, stack_bytes = _ALTERNATE_STACK.unpack(saved.alternate_stack)
@@ -78,14 +76,12 @@ def restore_thread(thread: StoppedThread, saved: Thread, image: Image) -> None:
     rseq_address, rseq_bytes, rseq_signature = saved.rseq
     if rseq_address:
         batch.add_call(Call.RSEQ, rseq_address, rseq_bytes, 0, rseq_signature)
-    thread.run_batch(batch)
-    if saved.personality != int(procfs.read_file(f"/proc/{saved.tid}/personality"), 16):
-        with contextlib.suppress(PermissionError):  # The filter of this node's container.
-            thread.run_system_call(Call.PERSONALITY, saved.personality)
+    # The filter of this node's container may forbid a flag.
+    batch.add_optional_call(Call.PERSONALITY, saved.personality)
     _restore_scheduling(saved)
     template = thread.get_extended_state()
     state = arch.convert_extended_state(
-        saved.context.extended_state, image.register_layout, template
+        saved.context.extended_state, restoration.image.register_layout, template
     )
     thread.load_context(msgspec.structs.replace(saved.context, extended_state=state))
 

@@ -10,12 +10,14 @@ import mmap
 import os
 import struct
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from tideover.errors import RetryError
 from tideover.image import arch
-from tideover.image.contents import PagePlan, PageSections, open_descriptor
+from tideover.image.contents import PagePlan, open_descriptor
 from tideover.image.errors import RestoreError
 from tideover.image.records import Vdso
+from tideover.image.state import Restoration
 from tideover.support import procfs
 from tideover.support.address_space import RUNTIME_ADDRESSES
 from tideover.support.libc import Call
@@ -31,6 +33,11 @@ _MREMAP_TO_ADDRESS = 3  # MREMAP_MAYMOVE | MREMAP_FIXED
 _MAP_FIXED = 0x10
 
 Part = tuple[bytes, int, int]
+
+
+class ParkedVdso(NamedTuple):
+    parts: list[Part]
+    code: bytes
 
 
 def is_vdso_part(mapping: Mapping) -> bool:
@@ -54,41 +61,46 @@ def save_vdso(
     return Vdso(code.start, code.end - code.start, runs, _list_parts(mappings))
 
 
-def has_whole_vdso(pid: int) -> bool:
-    """Return whether process `pid` has the kernel's mappings as an exec places them."""
-    return _read_layout(pid) == _read_own_layout()
+def is_whole_vdso(mappings: Sequence[Mapping]) -> bool:
+    """Return whether `mappings` include the kernel's as an exec places them."""
+    return _get_layout(mappings) == _read_own_layout()
 
 
 @functools.cache
 def _read_own_layout() -> list[Part]:
-    return _read_layout(os.getpid())
+    return _get_layout(procfs.read_mappings("self"))
 
 
-def _read_layout(pid: int) -> list[Part]:
-    parts = _list_parts(procfs.read_mappings(pid))
+def _get_layout(mappings: Sequence[Mapping]) -> list[Part]:
+    parts = _list_parts(mappings)
     return parts and _shift_parts(parts, -parts[0][1])
 
 
-def park_vdso(batch: CallBatch, mappings: Sequence[Mapping]) -> list[Part]:
-    """Move a new process's vDSO to the runtime's addresses, and return its parts there."""
+def park_vdso(process: StoppedProcess, batch: CallBatch, mappings: Sequence[Mapping]) -> ParkedVdso:
+    """Move the vDSO of a process that has run no program code to the runtime's addresses."""
     parts = _list_parts(mappings)
-    return _add_move_calls(batch, parts, _PARKING_ADDRESS - parts[0][1])
+    start, end = _find_code(parts)
+    code = process.read_memory(start, end - start)
+    return ParkedVdso(_add_move_calls(batch, parts, _PARKING_ADDRESS - parts[0][1]), code)
+
+
+def _find_code(parts: list[Part]) -> tuple[int, int]:
+    return next(part[1:] for part in parts if part[0] == _CODE_NAME)
 
 
 def restore_vdso(
-    process: StoppedProcess, vdso: Vdso, parts: list[Part], sections: PageSections
+    process: StoppedProcess, vdso: Vdso, parked: ParkedVdso, restoration: Restoration
 ) -> None:
-    """Make the functions of `vdso` work, given the result of `park_vdso`."""
+    """Make the functions of `vdso` work."""
     saved_code = bytearray(vdso.size)
-    for address, data in sections.iterate_data(vdso.pages):
+    for address, data in restoration.sections.iterate_data(vdso.pages):
         saved_code[address - vdso.address : address - vdso.address + len(data)] = data
-    _, start, end = next(part for part in parts if part[0] == _CODE_NAME)
-    code, batch = process.read_memory(start, end - start), CallBatch()
-    leader = process.leader
+    (parts, code), leader = parked, process.leader
+    start = _find_code(parts)[0]
     if code == saved_code and _shift_parts(parts, vdso.address - start) == vdso.parts:
-        _add_move_calls(batch, parts, vdso.address - start)
-        leader.run_batch(batch)
+        _add_move_calls(restoration.calls.get_batch(leader), parts, vdso.address - start)
         return
+    restoration.calls.run()
     for offset, jump in _plan_jumps(bytes(saved_code), code, start):
         saved_code[offset : offset + len(jump)] = jump
     # The mapping of a file stays apart from its neighbours, so the next capture finds its size.

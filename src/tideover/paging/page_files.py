@@ -21,7 +21,8 @@ class PageFiles:
     def __init__(self, descriptors: Sequence[int]) -> None:
         table_descriptor, self.memory_descriptor, *disk_descriptors = descriptors
         table = memoryview(mmap.mmap(table_descriptor, 0, flags=mmap.MAP_PRIVATE)).cast("q")
-        bounds = itertools.accumulate(table[1 : 1 + table[0]], initial=1 + table[0])
+        bounds = list(itertools.accumulate(table[1 : 1 + table[0]], initial=1 + table[0]))
+        self.table_offsets = [bound * table.itemsize for bound in bounds]  # Of each piece.
         self._locations = [table[start:end] for start, end in itertools.pairwise(bounds)]
         self._files = files = store_io.Files.create()
         files.memory_descriptor = self.memory_descriptor

@@ -13,16 +13,18 @@ import resource
 import signal
 import socket
 import sys
-from dataclasses import dataclass
+from collections.abc import Iterator
+from dataclasses import dataclass, field
 
 import msgspec
 
 from tideover.errors import RetryError
-from tideover.sandbox import confinement, namespaces
+from tideover.image.context import RetainedMapping
+from tideover.sandbox import confinement, namespaces, seccomp, survey
 from tideover.support import procfs
 from tideover.support.channel import receive_message, send_message
 from tideover.support.libc import Call, call_kernel
-from tideover.tracing.batch import CallBatch
+from tideover.tracing.batch import END_CALL, CallBatch
 from tideover.tracing.stopped import StoppedProcess
 from tideover.tracing.tracer import Tracer
 
@@ -31,9 +33,10 @@ _CLONE_VM, _CLONE_PARENT, _PR_SET_NAME = 0x100, 0x8000, 15
 
 
 class CreateSeed(msgspec.Struct, frozen=True, array_like=True, tag=True):
-    """Descriptor: the supervisor's pidfd. The reply is whether the sandbox's next pid is the seed.
+    """Descriptor: the supervisor's pidfd. The seed gets the sandbox's next pid.
 
     `stack_limit` is the soft RLIMIT_STACK, for which the address space must have been laid out.
+    The reply has the `mappings` of the `Seed`, or is None if there is none.
     """
 
     index: int
@@ -41,7 +44,7 @@ class CreateSeed(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
 
 class ReleaseRetainer(msgspec.Struct, frozen=True, array_like=True, tag=True):
-    """The reply follows the retainer's exit."""
+    """The reply, None, follows the retainer's exit."""
 
     index: int
 
@@ -83,19 +86,27 @@ class RetainerFactory:
             signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel then reaps each seed.
             hard_limit = resource.getrlimit(resource.RLIMIT_STACK)[1]
             resource.setrlimit(resource.RLIMIT_STACK, (stack_limit, hard_limit))
+            rules: dict[int, seccomp.Rule] = {
+                END_CALL: seccomp.Rule(seccomp.TRACE)
+            }  # Only for batches.
+            allow = seccomp.ALLOW
+            seccomp.install_filter(seccomp.compile_filter(rules, seccomp.Rule(allow), allow))
 
         executable = os.fsencode(os.path.realpath(sys.executable))
         template = self.tracer.create_stopped_process(executable, prepare_process)
-        address = CallBatch().add_data(b"")
-        template.write_memory(address, RETAINER_NAME.encode() + b"\0")
-        template.leader.run_system_call(Call.PRCTL, _PR_SET_NAME, address)
+        batch = CallBatch()
+        batch.add_call(Call.PRCTL, _PR_SET_NAME, RETAINER_NAME.encode())
+        template.leader.run_batch(batch)
         return template
 
 
 @dataclass
 class _Retainer:
+    """`mappings` are from the survey, and valid until the next seed."""
+
     process: StoppedProcess
     stack_limit: int
+    mappings: list[RetainedMapping] = field(default_factory=list)
 
 
 class RetainerPool:
@@ -104,14 +115,37 @@ class RetainerPool:
     def __init__(self, factory: RetainerFactory) -> None:
         self._factory, self._tracer = factory, factory.tracer
         self._retainers: dict[int, _Retainer] = {}
+        self._slices: Iterator[bool] = iter(())
+
+    def start_survey(self) -> None:
+        """Call when a sandbox has ended. The next one keeps only what this finds."""
+        for index, retainer in list(self._retainers.items()):
+            mappings = None
+            with contextlib.suppress(OSError, RetryError):
+                if self._tracer.is_stopped(retainer.process):
+                    mappings = survey.prepare_survey(retainer.process)
+            retainer.mappings = mappings or []
+            if mappings is None:
+                self._release(index)
+        retainers = self._retainers.values()
+        self._slices = survey.hash_slices([(item.process, item.mappings) for item in retainers])
+
+    def continue_survey(self) -> bool:
+        """Hash a slice of the memory, unless all is hashed or a supervisor has made a request."""
+        try:
+            return next(self._slices, False)
+        except (OSError, RetryError):
+            self.close()
+            return False
 
     def serve_request(self, channel: socket.socket) -> None:
         """Answer one request of a supervisor. Raise `EOFError` if it has ended."""
         request, descriptors = receive_message(channel, _decoder)
+        self._slices = iter(())
         try:
             if isinstance(request, ReleaseRetainer):
                 self._release(request.index)
-                send_message(channel, True)
+                send_message(channel, None)
             else:
                 send_message(channel, self._create_seed(request, descriptors[0]))
         finally:
@@ -120,6 +154,7 @@ class RetainerPool:
 
     def close(self) -> None:
         """Kill all retainers, without waiting for the release of their memory."""
+        self._slices = iter(())
         while self._retainers:
             process = self._retainers.popitem()[1].process
             if self._tracer.is_stopped(process):
@@ -130,7 +165,9 @@ class RetainerPool:
         if retainer is not None and self._tracer.is_stopped(retainer.process):
             self._tracer.kill_process(retainer.process)
 
-    def _create_seed(self, request: CreateSeed, supervisor_descriptor: int) -> bool:
+    def _create_seed(
+        self, request: CreateSeed, supervisor_descriptor: int
+    ) -> list[RetainedMapping] | None:
         retainer = self._retainers.get(request.index)
         try:
             if (
@@ -147,15 +184,14 @@ class RetainerPool:
             )
         except (OSError, RetryError):  # The former rank may have damaged the address space.
             self._release(request.index)
-            return False
-        return True
+            return None
+        mappings, retainer.mappings = retainer.mappings, []
+        return mappings
 
 
 def _enter_namespaces(retainer: StoppedProcess, supervisor_descriptor: int) -> None:
-    """The kernel refuses a time namespace while any other process shares the address space."""
     pid = int(procfs.read_descriptor_info(os.getpid(), supervisor_descriptor)["Pid"])
-    descriptor = retainer.leader.run_system_call(Call.PIDFD_OPEN, pid, 0)
-    call_kernel(Call.PIDFD_SEND_SIGNAL, supervisor_descriptor, 0, None, 0)  # `pid` is not reused.
-    flags = namespaces.CLONE_NEWPID | namespaces.CLONE_NEWTIME
-    retainer.leader.run_system_call(Call.SETNS, descriptor, flags)
-    retainer.leader.run_system_call(Call.CLOSE, descriptor)
+    batch = CallBatch()
+    survey.add_namespace_calls(batch, pid, namespaces.CLONE_NEWPID | namespaces.CLONE_NEWTIME)
+    retainer.leader.run_batch(batch)
+    call_kernel(Call.PIDFD_SEND_SIGNAL, supervisor_descriptor, 0, None, 0)  # `pid` was not reused.

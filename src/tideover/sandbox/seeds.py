@@ -1,6 +1,7 @@
 """The supervisor's side of `retainers`: turns a seed into a confined process of the sandbox."""
 
 import contextlib
+import functools
 import os
 import resource
 import signal
@@ -8,16 +9,18 @@ import socket
 
 import msgspec
 
+from tideover.image.context import RetainedMapping, Seed
 from tideover.sandbox import confinement, namespaces, seccomp
 from tideover.sandbox.retainers import CreateSeed, ReleaseRetainer
+from tideover.sandbox.survey import add_namespace_calls
 from tideover.support.channel import receive_message, send_message
 from tideover.support.libc import Call, open_process_descriptor
 from tideover.tracing.batch import CallBatch
-from tideover.tracing.stopped import StoppedProcess
 from tideover.tracing.tracer import Tracer
 
-_MAX_DESCRIPTOR = 0xFFFF_FFFF
-_decoder = msgspec.msgpack.Decoder(bool)
+_decoder: msgspec.msgpack.Decoder[list[RetainedMapping] | None] = msgspec.msgpack.Decoder(
+    list[RetainedMapping] | None
+)
 
 
 class Seeds:
@@ -30,50 +33,41 @@ class Seeds:
         self._channel, self._tracer = channel, tracer
         self._root_directory, self._program = os.fsencode(root_directory), program
 
-    def create_seed(
-        self, index: int, pid: int, stack_limits: tuple[int, int], inherited_descriptor: int
-    ) -> StoppedProcess | None:
+    def create_seed(self, index: int, pid: int, stack_limits: tuple[int, int]) -> Seed | None:
         descriptor = open_process_descriptor(os.getpid())
         try:
-            is_created = self._call_pool(CreateSeed(index, stack_limits[0]), [descriptor])
+            mappings = self._call_pool(CreateSeed(index, stack_limits[0]), [descriptor])
         finally:
             os.close(descriptor)
-        if not is_created:
+        if mappings is None:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)  # The retainer may have failed after its clone.
             return None
-        seed = self._tracer.attach_process(pid)
+        process = self._tracer.attach_process(pid)
         resource.prlimit(pid, resource.RLIMIT_STACK, stack_limits)
-        self._confine_seed(seed, inherited_descriptor)
-        return seed
+        process.leader.run_batch(self._confining_batch.copy())
+        return Seed(process, mappings)
 
     def release_memory(self, index: int) -> None:
         self._call_pool(ReleaseRetainer(index), [])
 
-    def _call_pool(self, request: CreateSeed | ReleaseRetainer, descriptors: list[int]) -> bool:
+    def _call_pool(
+        self, request: CreateSeed | ReleaseRetainer, descriptors: list[int]
+    ) -> list[RetainedMapping] | None:
         try:
             send_message(self._channel, request, descriptors)
             return receive_message(self._channel, _decoder)[0]
         except (EOFError, ConnectionError):  # The retainers have ended with the fork server.
-            return False
+            return None
 
-    def _confine_seed(self, seed: StoppedProcess, inherited_descriptor: int) -> None:
-        """A batch needs the filter, which forbids the calls that precede it here."""
-        leader, data = seed.leader, CallBatch()
-        first_address = data.add_data(self._root_directory)
-        header = seccomp.encode_header(self._program, data.add_data(self._program))
-        header_address = data.add_data(header)
-        seed.write_memory(first_address, data.data)
-        supervisor = leader.run_system_call(Call.PIDFD_OPEN, os.getpid(), 0)
-        leader.run_system_call(Call.SETNS, supervisor, namespaces.OTHER_NAMESPACES)
-        leader.run_system_call(Call.CHROOT, first_address)
-        copy = leader.run_system_call(Call.PIDFD_GETFD, supervisor, inherited_descriptor, 0)
-        leader.run_system_call(*seccomp.INSTALL_CALL, header_address)
+    @functools.cached_property
+    def _confining_batch(self) -> CallBatch:
         batch = CallBatch()
+        add_namespace_calls(batch, os.getpid(), namespaces.OTHER_NAMESPACES)
+        batch.add_call(Call.CHROOT, self._root_directory)
         batch.add_call(Call.CHDIR, b"/")
-        batch.add_call(Call.DUP2, copy, inherited_descriptor)
-        batch.add_call(Call.CLOSE_RANGE, 0, inherited_descriptor - 1, 0)
-        batch.add_call(Call.CLOSE_RANGE, inherited_descriptor + 1, _MAX_DESCRIPTOR, 0)
         for call in confinement.list_confining_calls(is_restoring=True):
             batch.add_call(*call)
-        leader.run_batch(batch)
+        header = seccomp.encode_header(self._program, batch.add_data(self._program))
+        batch.add_call(*seccomp.INSTALL_CALL, header)
+        return batch

@@ -12,7 +12,6 @@ import selectors
 import signal
 import socket
 import traceback
-from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NoReturn
 
@@ -75,9 +74,13 @@ class ForkServer:
         read_library_code()
         gc.freeze()
         while True:
-            # A handler may unregister another one that is ready.
-            handler: Callable[[], None] = self._selector.select()[0][0].data
-            handler()
+            ready = self._selector.select(0)
+            if not ready and not any(
+                item.retainers.continue_survey() for item in self._instances.values()
+            ):
+                ready = self._selector.select()
+            for key, _ in ready[:1]:  # A handler may unregister another one that is ready.
+                key.data()
 
     def _handle_request(self) -> None:
         try:
@@ -144,5 +147,7 @@ class ForkServer:
                 with keeper.status, contextlib.suppress(ConnectionError):
                     send_message(keeper.status, messages.KeeperExited(exit_code))
                 self._close_retainer_channel(keeper)
+                if keeper is keeper.instance.keepers[0]:
+                    keeper.instance.retainers.start_survey()
                 keeper.instance.keepers.remove(keeper)
                 self._serve_first_keeper(keeper.instance)

@@ -61,15 +61,27 @@ class Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
 
 class Start(Message, frozen=True):
-    """The first message. Descriptors: the shared words, the file server's channel, the pieces.
+    """The first message. Descriptors: the shared words and the file server's channel.
 
-    With a `checkpoint_id` it is answered by `Restored`. `byte_counts` are the ranks' pieces' sizes.
-    The descriptors of a `PageFiles` follow the pieces.
+    With a `checkpoint_id` it is answered by `Restored`, and these descriptors follow: a channel for
+    `PagesMissing`, the ranks' pieces, whose sizes are `byte_counts`, and those of a `PageFiles`.
+    That lacks pages only if the bundle `is_partial`.
     """
 
     settings: GroupSettings
     checkpoint_id: str | None = None
     byte_counts: tuple[int, ...] = ()
+    is_partial: bool = False
+
+
+class PagesMissing(Message, frozen=True):
+    """For each piece, the 32-bit indices of the digests that a restore needs and lacks."""
+
+    indices: dict[int, bytes]
+
+
+class PagesSupplied(Message, frozen=True):
+    """Answers `PagesMissing`. Descriptors: those of a new `PageFiles`."""
 
 
 class Proceed(Message, frozen=True):

@@ -14,7 +14,7 @@ from tideover.checkpoint.piece import PieceLabel, PieceReader, PieceWriter, comp
 from tideover.errors import CorruptDataError
 from tideover.image.capture import Capture
 from tideover.image.page_writing import BaseDigests, FreeSlots, SectionTarget, compute_section_bound
-from tideover.paging.page_files import PageFiles
+from tideover.image.sections import PageRequest, PageSections, SectionFile
 from tideover.paging.slots import MAX_EXTENT_PAGES
 from tideover.supervisor.messages import GroupSettings, WritePieces
 from tideover.supervisor.streams import LinePosition
@@ -90,7 +90,7 @@ class GroupReader:
         byte_counts: Sequence[int],
     ) -> None:
         self._page_descriptors = descriptors[len(byte_counts) :]
-        descriptors = descriptors[: len(byte_counts)]
+        self._descriptors = descriptors = descriptors[: len(byte_counts)]
         self._pieces = [
             PieceReader(buffer, _create_label(settings, checkpoint_id, index))
             for index, buffer in enumerate(_map_buffers(descriptors, byte_counts))
@@ -104,13 +104,13 @@ class GroupReader:
         """Return a section that describes the whole group."""
         return bytes(self._pieces[0].sections[name])
 
-    def open_page_files(self) -> PageFiles:
-        """Return the pages that the sections leave out."""
-        return PageFiles(self._page_descriptors)
-
-    def list_page_sections(self) -> list[memoryview]:
+    def open_sections(self, request_pages: PageRequest | None) -> PageSections:
         """Return the pages of each rank."""
-        return [piece.sections["pages"] for piece in self._pieces]
+        files = [
+            SectionFile(descriptor, *piece.section_ranges["pages"])
+            for descriptor, piece in zip(self._descriptors, self._pieces, strict=True)
+        ]
+        return PageSections(files, self._page_descriptors, request_pages)
 
 
 def _create_label(settings: GroupSettings, checkpoint_id: str, index: int) -> PieceLabel:

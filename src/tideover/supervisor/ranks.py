@@ -11,6 +11,7 @@ from tideover.errors import RetryError
 from tideover.filesystem.references import finish_restore
 from tideover.image import ImageContext, inspect_trees, restore_trees
 from tideover.image.capture import Capture
+from tideover.image.sections import PageRequest
 from tideover.mpi.service import MpiService
 from tideover.sandbox.sandbox import Sandbox
 from tideover.sandbox.settings import RUNTIME_DIRECTORY
@@ -106,14 +107,14 @@ class RankTrees:
             )
             os.close(stdin)
 
-    def restore(self, reader: GroupReader) -> None:
+    def restore(self, reader: GroupReader, request_pages: PageRequest | None) -> None:
         """Recreate the trees of a checkpoint. They stay frozen."""
         self._words.set_steps(reader.state.steps, reader.state.step_count)
         if not self.is_launched:
             finish_restore()
             return
-        image, pages = reader.get_section("image"), reader.list_page_sections()
-        self.root_pids[:] = restore_trees(self._context, image, pages, reader.open_page_files())
+        with reader.open_sections(request_pages) as sections:
+            self.root_pids[:] = restore_trees(self._context, reader.get_section("image"), sections)
         self._mpi.restore(reader.get_section("mpi"))
         self.is_frozen = True
         self.binding.suspend()

@@ -1,9 +1,12 @@
 """Enters the sandbox that the agent's first message describes."""
 
+import functools
 import os
 import socket
+from array import array
 from typing import NoReturn
 
+import msgspec
 from msgspec.structs import replace
 
 from tideover.errors import ConfigurationError, CorruptDataError
@@ -45,8 +48,9 @@ def _run_sandbox(
     start: messages.Start,
     words_descriptor: int,
     server_descriptor: int,
-    *piece_descriptors: int,
+    *load_descriptors: int,
 ) -> NoReturn:
+    page_channel, *piece_descriptors = load_descriptors or [-1]
     settings = start.settings
     files = replace(settings.files, read_only_directories=list_read_only_directories())
     os.makedirs(settings.mount_directory, exist_ok=True)
@@ -89,7 +93,7 @@ def _run_sandbox(
     sandbox = enter_sandbox(
         sandbox_settings,
         lambda fuse_descriptors: run_file_server(files, fuse_descriptors, server_descriptor),
-        kept_descriptors=(channel.fileno(), words_descriptor, *piece_descriptors),
+        kept_descriptors=(channel.fileno(), words_descriptor, *load_descriptors),
         server_descriptors=(server_descriptor,),
         retainers=retainers,
     )
@@ -107,7 +111,21 @@ def _run_sandbox(
     supervisor = Supervisor(channel, settings, state, sandbox, mpi_settings)
     with supervisor.reporting_failures():
         if start.checkpoint_id is not None:
-            supervisor.restore(open_pieces(start.checkpoint_id))
-        for descriptor in piece_descriptors:
+            request_pages = (
+                functools.partial(_request_pages, page_channel) if start.is_partial else None
+            )
+            supervisor.restore(open_pieces(start.checkpoint_id), request_pages)
+        for descriptor in load_descriptors:
             os.close(descriptor)
         supervisor.serve()
+
+
+def _request_pages(descriptor: int, indices: dict[int, "array[int]"]) -> list[int]:
+    """Block until the agent has the pages. It ends the sandbox if it cannot get them."""
+    request = messages.PagesMissing({piece: item.tobytes() for piece, item in indices.items()})
+    try:
+        with socket.socket(fileno=os.dup(descriptor)) as channel:
+            send_message(channel, request)
+            return receive_message(channel, msgspec.msgpack.Decoder(messages.PagesSupplied))[1]
+    except (EOFError, ConnectionError):
+        os._exit(0)

@@ -14,6 +14,7 @@ from typing import Literal, NoReturn
 import msgspec
 
 from tideover.errors import ProgramError
+from tideover.image.sections import PageRequest
 from tideover.job.records import FAILURE_PATH
 from tideover.mpi.service import MpiService
 from tideover.mpi.settings import MpiSettings
@@ -98,9 +99,9 @@ class Supervisor:
     def report_failure(self, rank: int, message: str) -> None:
         raise self._create_failure("error", rank, message)
 
-    def restore(self, reader: GroupReader) -> None:
+    def restore(self, reader: GroupReader, request_pages: PageRequest | None) -> None:
         """Recreate the ranks of a checkpoint, which hold until `Proceed`."""
-        self._trees.restore(reader)
+        self._trees.restore(reader, request_pages)
         self._cut.note_restore()
         self._report_exits()
         self._send(messages.Restored(reader.step, is_at_boundary=reader.state.is_at_boundary))

@@ -34,12 +34,14 @@ class CallBatch:
         self.table, self.data = bytearray(), bytearray()
         self.results: list[int] = []
         self.has_function_calls = False
+        self.optional_indices: set[int] = set()
 
     def copy(self) -> "CallBatch":
         """Return a batch with the same calls and data, for another thread."""
         batch = CallBatch()
         batch.table, batch.data = self.table.copy(), self.data.copy()
         batch.has_function_calls = self.has_function_calls
+        batch.optional_indices = self.optional_indices.copy()
         return batch
 
     def add_data(self, data: bytes | bytearray | memoryview) -> int:
@@ -57,6 +59,10 @@ class CallBatch:
         padding = (0,) * (7 - len(values))
         self.table += RECORD.pack(number, *(value & _ALL_BITS for value in values), *padding)
         return len(self.table) // RECORD.size - 1
+
+    def add_optional_call(self, number: int, *arguments: int | bytes) -> None:
+        """Like `add_call`, for a call whose failure is no error."""
+        self.optional_indices.add(self.add_call(number, *arguments))
 
     def add_function_call(self, function: Callable[..., int], *arguments: int | bytes) -> int:
         """Like `add_call`, for a callback of the paging library. It has `STACK_BYTES` of stack."""

@@ -372,5 +372,6 @@ def _repeat_stop_signals(processes: Iterable[StoppedProcess]) -> None:
 def _check_results(batch: CallBatch, tid: int) -> None:
     if min(batch.results, default=0) < 0:
         pairs = zip(RECORD.iter_unpack(batch.table), batch.results, strict=True)
-        for (number, *arguments, _), result in pairs:
-            _check_result(tid, number, arguments, result)
+        for index, (record, result) in enumerate(pairs):
+            if result < 0 and index not in batch.optional_indices:
+                _check_result(tid, record[0], record[1:-1], result)

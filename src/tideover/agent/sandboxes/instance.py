@@ -19,6 +19,7 @@ from tideover.agent.sandboxes.group_settings import create_group_settings
 from tideover.agent.sandboxes.incarnation import Incarnation
 from tideover.agent.sandboxes.link_messages import LinkLost
 from tideover.agent.sandboxes.link_pause import LinkPause
+from tideover.agent.sandboxes.loading import BundleLoad, PageSupplier, PageSupplyError
 from tideover.agent.sandboxes.rank import SandboxRank
 from tideover.agent.sandboxes.rank_links import RankLinks
 from tideover.agent.sandboxes.shadowing import Shadowing
@@ -66,12 +67,14 @@ class SandboxInstance:
         self.files = FileService(context, self.instance_id, self.group, plan, self._fail)
         self.cuts = SandboxCuts(context, self.instance_id, self.limit, self._send, self._fail)
         self.shadowing = Shadowing(
-            context, self.instance_id, ranks, self.files, self._send, self._end_incarnation
+            context, self.instance_id, ranks, self.files, self._send, self.prepare_load
         )
         self.link_pause = LinkPause(context, self.instance_id, self.files, self._send)
         self._timer = StepTimer()
         self._generation = NO_EPOCH  # The last one that the ranks have run in.
         self._incarnation: Incarnation | None = None
+        self._ended_incarnation: Incarnation | None = None
+        self._next_incarnation: Incarnation | None = None  # Its keeper waits for `Start`.
         self._is_stopped = self._has_failed = False
         self._block_count, self._sampled_word, self._active_at = 0, 0, time.monotonic()
         self._load_task: asyncio.Task[None] | None = None
@@ -101,7 +104,8 @@ class SandboxInstance:
             case instructions.Load():
                 self.shadowing.needs_load = False
                 bundle = self._context.cache.pin((instruction.checkpoint_id, self.group))
-                self._load_task = tasks.start(self._load(bundle, self._end_incarnation()))
+                self.prepare_load()
+                self._load_task = tasks.start(self.load(bundle))
                 self._load_task.add_done_callback(lambda _: self._context.cache.unpin(bundle))
             case instructions.PauseLinks():
                 self.link_pause.start(instruction)
@@ -123,7 +127,8 @@ class SandboxInstance:
                         report_evidence(self._context, self.instance_id, self._save_evidence())
                     )
                 else:
-                    tasks.start(self._clean_up(self._end_incarnation()))
+                    self._end_incarnation()
+                    tasks.start(self._clean_up())
             case _:
                 self.cuts.execute(instruction)
 
@@ -194,66 +199,75 @@ class SandboxInstance:
         """Start a supervisor. Return its settings, and the file server's end of its channel."""
         file_settings, file_channel = self.files.start_server(file_piece, checkpoint_id)
         settings = create_group_settings(self._context, self.group, self._directory, file_settings)
-        self._incarnation = incarnation = Incarnation(
-            self._fork_server, self.instance_id, self._handle_event
-        )
+        self._incarnation = incarnation = self._fork_keeper()
+        self._next_incarnation = None
         incarnation.exit_code.add_done_callback(lambda _: self._handle_exit(incarnation))
         if self.group == 0 and settings.stdin_path is None:
             task = self._context.tasks.start(incarnation.supply_stdin(self._context))
             incarnation.exit_code.add_done_callback(lambda _: task.cancel())
         return settings, file_channel
 
-    def _end_incarnation(self) -> Incarnation | None:
-        """Kill the sandbox, and return it."""
+    def _fork_keeper(self) -> Incarnation:
+        incarnation = self._next_incarnation
+        if incarnation is None or incarnation.exit_code.done():
+            incarnation = Incarnation(self._fork_server, self.instance_id, self._handle_event)
+        self._next_incarnation = incarnation
+        return incarnation
+
+    def _end_incarnation(self) -> None:
         self.cuts.end_cut(is_held=True)
         incarnation, self._incarnation = self._incarnation, None
         if incarnation:
             incarnation.kill()
+            self._ended_incarnation = incarnation
         self._context.cache.cores.set_cpus(self.instance_id, ())
         self.links.detach()
         self.files.detach()
         self.shadowing.reset()
         self.link_pause.end()
-        return incarnation
 
-    async def _load(self, bundle: Bundle, previous: Incarnation | None) -> None:
+    def prepare_load(self) -> None:
+        """End the sandbox. The fork server then hashes the ranks' memory until `load` uses it."""
+        self._end_incarnation()
+        self._fork_keeper()
+
+    async def load(self, bundle: Bundle, supply_pages: PageSupplier | None = None) -> None:
+        """Restore the pinned `bundle` after `prepare_load`, and submit the result.
+
+        With `supply_pages` the bundle is partial, and has just been verified.
+        """
         interrupted_step = get_step(max(self.limit.get_steps()))
-        is_valid = await self._context.cache.verify(bundle)
-        if previous:
-            await asyncio.shield(previous.exit_code)
-        self.limit.clear_steps()
-        for rank in self.ranks:
-            rank.reset()
+        load = BundleLoad(self._context.cache, bundle, supply_pages)
         try:
-            if not is_valid:
-                raise CorruptDataError(f"the cached bundle {bundle.key} does not match its digest")
-            async with self._context.cache.open_pages(bundle) as page_descriptors:
-                step = await self._restore(bundle, page_descriptors)
-        except CorruptDataError as error:
+            await load.verify_pieces()
+            async with load.open_pages(len(self.ranks)) as load_descriptors:
+                await self._reset_ranks()
+                file_piece = bundle.buffers[-1], bundle.byte_counts[-1]
+                settings, file_channel = self._prepare_incarnation(file_piece, bundle.key[0])
+                assert self._incarnation is not None
+                descriptors = [self.limit.descriptor, file_channel, *load_descriptors]
+                reply = self._incarnation.call(
+                    load.create_request(settings), messages.Restored, descriptors
+                )
+                os.close(file_channel)
+                restored = await load.wait_for_restore(reply, self.files)
+        except (CorruptDataError, PageSupplyError) as error:
             self._end_incarnation()
+            await load.report_damage()
+            await self._reset_ranks()
             self._submit(events.LoadFailed(self.instance_id, "bundle", str(error)))
         except ConnectionError:
             pass  # `_handle_exit` reports it.
         else:
-            self._submit(events.LoadDone(self.instance_id, step, interrupted_step))
+            self.cuts.is_at_boundary = restored.is_at_boundary
+            self._submit(events.LoadDone(self.instance_id, restored.step, interrupted_step))
 
-    async def _restore(self, bundle: Bundle, page_descriptors: list[int]) -> int:
-        """Return the step of `bundle`."""
-        *pieces, file_piece = zip(bundle.buffers, bundle.byte_counts, strict=True)
-        del pieces[len(self.ranks) :]  # The pieces of a last group's missing ranks are empty.
-        settings, file_channel = self._prepare_incarnation(file_piece, bundle.key[0])
-        incarnation = self._incarnation
-        assert incarnation is not None
-        request = messages.Start(settings, bundle.key[0], tuple(count for _, count in pieces))
-        descriptors = [self.limit.descriptor, file_channel]
-        descriptors += [buffer.descriptor for buffer, _ in pieces] + page_descriptors
-        reply = incarnation.call(request, messages.Restored, descriptors)
-        os.close(file_channel)
-        restored, _ = await asyncio.gather(reply, self.files.wait_until_ready())
-        if restored.corruption is not None:
-            raise CorruptDataError(restored.corruption)
-        self.cuts.is_at_boundary = restored.is_at_boundary
-        return restored.step
+    async def _reset_ranks(self) -> None:
+        if self._ended_incarnation:
+            await asyncio.shield(self._ended_incarnation.exit_code)
+        self.limit.clear_steps()
+        for rank in self.ranks:
+            rank.reset()
 
     def _handle_event(self, event: messages.Event) -> None:
         match event:
@@ -303,10 +317,12 @@ class SandboxInstance:
         if self._incarnation and self.links.generation is not None:
             await self.files.save_evidence()
 
-    async def _clean_up(self, incarnation: Incarnation | None) -> None:
-        if incarnation:
-            await incarnation.exit_code
+    async def _clean_up(self) -> None:
         self._fork_server.release_instance(self.instance_id)
+        if self._next_incarnation:
+            self._next_incarnation.kill()
+        if self._ended_incarnation:
+            await self._ended_incarnation.exit_code
         self.files.close()
         os.close(self.limit.descriptor)
         await run_in_thread(shutil.rmtree, self._directory, True)

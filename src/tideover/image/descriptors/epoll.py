@@ -140,5 +140,6 @@ def _register_targets(
             entries.append((number, descriptors[target.description], False))
             event = arch.EPOLL_EVENT.pack(target.events, target.data)
             batch.add_call(Call.EPOLL_CTL, epoll_number, _EPOLL_CTL_ADD, number, event)
-        restoration.channel.replace_descriptors(thread, entries)
+        restoration.calls.replace_descriptors(thread, entries)
+        restoration.calls.run()
         thread.run_batch(batch)

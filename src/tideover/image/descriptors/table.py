@@ -18,7 +18,6 @@ from tideover.image.records import Description, Descriptor, Epoll, TimerReader
 from tideover.image.state import InspectedProcess, Inspection, Restoration
 from tideover.support import procfs
 from tideover.support.libc import copy_descriptor
-from tideover.tracing.batch import CallBatch
 from tideover.tracing.stopped import StoppedThread
 
 _F_SETOWN_EX, _F_GETOWN_EX = 15, 16
@@ -126,6 +125,7 @@ def restore_descriptors(
                 epoll.add_targets(thread, index, descriptors, restoration)
                 unfilled.remove(index)
             _install_table(thread, table, descriptors, restoration)
+        restoration.calls.run()
         for item, descriptor in zip(descriptions, descriptors, strict=True):
             _finish_description(item, descriptor)
 
@@ -133,16 +133,15 @@ def restore_descriptors(
 def _install_table(
     thread: StoppedThread, table: list[Descriptor], descriptors: list[int], restoration: Restoration
 ) -> None:
-    restoration.channel.replace_descriptors(
+    restoration.calls.replace_descriptors(
         thread,
         [(entry.number, descriptors[entry.description], entry.is_close_on_exec) for entry in table],
     )
-    restoration.channel.close_in_process(thread)
-    batch = CallBatch()
+    restoration.calls.close_channel(thread)
+    batch = restoration.calls.get_batch(thread)
     for entry in table:
         for lock in entry.locks:
             add_lock_call(batch, entry.number, lock)
-    thread.run_batch(batch)
 
 
 def _finish_description(description: Description, descriptor: int) -> None:
