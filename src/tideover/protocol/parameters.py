@@ -27,7 +27,7 @@ class Parameters(RankLayout, frozen=True, kw_only=True):
     keep_count: int | None = None
     keep_interval_seconds: float = 0.0
     skips_final_flush: bool = False
-    uses_shadows: bool = False
+    uses_shadows: bool = True
     time_scale: float = 1.0
 
     @property

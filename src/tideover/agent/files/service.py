@@ -49,6 +49,7 @@ class FileService:
         self._link: ServerLink | None = None
         self._load_result: asyncio.Future[Result | None] | None = None
         self._generation: Epoch | None = None
+        self._end_shadow: Callable[[str], None] | None = None
         self._snapshot_lock = asyncio.Lock()
         self._pause_id, self._is_paused = 0, asyncio.Event()
         # By group and direction. With them, only the loss of a node or a link ends a connection.
@@ -120,8 +121,12 @@ class FileService:
     def stop_log(self) -> None:
         self._send(messages.StopLog())
 
-    async def start_shadow(self) -> bool:
-        """Keep the server from all peers, and its writes from the store. False if it has ended."""
+    async def start_shadow(self, end_shadow: Callable[[str], None]) -> bool:
+        """Keep the server from all peers and from writes to the store. False if it has ended.
+
+        `end_shadow` gets its failures, which may come even after the next load has begun.
+        """
+        self._end_shadow = end_shadow
         if self._link is None:
             return False
         self._link.requests = StoreRequests(self._context, self._settings, is_shadow=True)
@@ -197,7 +202,7 @@ class FileService:
         """End the server, if there is one."""
         if self._link is not None:
             self._link.close()
-        self._link = self._generation = None
+        self._link = self._generation = self._end_shadow = None
         self._close_connections(range(self._settings.group_count))
 
     def _create_label(self, checkpoint_id: str) -> PieceLabel:
@@ -214,8 +219,9 @@ class FileService:
     def _handle_event(self, event: messages.ToAgent) -> None:
         assert self._link is not None
         match event:
-            case messages.Problem() if self._link.requests.is_shadow:
-                pass
+            case _ if self._end_shadow is not None:
+                if isinstance(event, messages.Failed):
+                    self._end_shadow(event.message)
             case messages.RequestsPaused() if event.pause_id == self._pause_id:
                 self._is_paused.set()
             case messages.RequestConnection():

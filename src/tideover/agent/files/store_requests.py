@@ -58,7 +58,7 @@ class StoreRequests:
     def __init__(
         self, context: NodeContext, settings: FileServerSettings, *, is_shadow: bool = False
     ) -> None:
-        self.is_shadow = is_shadow
+        self._is_shadow = is_shadow
         store = cast(Store, _DiscardingStore(context.store)) if is_shadow else context.store
         self._context = context
         self._settings = settings
@@ -69,7 +69,7 @@ class StoreRequests:
 
     async def execute(self, request: messages.StoreRequest) -> bytes:
         """Return the reply, after any outage. A `TideoverError` must stop the job."""
-        if self.is_shadow and isinstance(request, messages.StoreChunk):
+        if self._is_shadow and isinstance(request, messages.StoreChunk):
             return b""
         if isinstance(request, messages.StartInputs):
             return b"%d" % await self._start_inputs()

@@ -6,9 +6,11 @@ import shutil
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
+from typing import Literal
 
 from tideover.agent.cache.buffers import Buffer
 from tideover.agent.cache.bundles import Bundle
+from tideover.agent.cache.partial_fetch import PartialFetch
 from tideover.agent.context import NodeContext
 from tideover.agent.evidence import report_evidence
 from tideover.agent.files.service import FileService
@@ -28,9 +30,10 @@ from tideover.agent.sandboxes.step_timer import StepTimer
 from tideover.agent.supervisor_messages import ErrorTextPrinted, LinesPrinted
 from tideover.errors import CorruptDataError
 from tideover.protocol import events, instructions
-from tideover.protocol.identifiers import NO_EPOCH, Epoch
-from tideover.protocol.messages import Failure, Plan, Progress
+from tideover.protocol.identifiers import NO_EPOCH, BundleKey, Epoch
+from tideover.protocol.messages import Failure, Plan, Progress, Source
 from tideover.protocol.steps import Stage, get_stage, get_step
+from tideover.store.checkpoints import compute_bundle_digest
 from tideover.supervisor import messages
 from tideover.support.exits import describe_exit
 from tideover.support.tasks import run_in_thread
@@ -78,6 +81,7 @@ class SandboxInstance:
         self._is_stopped = self._has_failed = False
         self._block_count, self._sampled_word, self._active_at = 0, 0, time.monotonic()
         self._load_task: asyncio.Task[None] | None = None
+        self._pull: PartialFetch | None = None
         asyncio.get_running_loop().call_soon(self._submit, events.InstanceReady(self.instance_id))
 
     @property
@@ -94,7 +98,7 @@ class SandboxInstance:
         """Start to carry out an instruction."""
         tasks = self._context.tasks
         match instruction:
-            case instructions.Capture() | instructions.Resume() if self.shadowing.needs_load:
+            case instructions.Capture() | instructions.Resume() if self.shadowing.is_shadow:
                 raise RuntimeError(f"{instruction} would use the state of a shadow")
             case instructions.Capture() if self._incarnation:
                 capture = Capture(
@@ -102,11 +106,10 @@ class SandboxInstance:
                 )
                 self.cuts.start_capture(instruction, capture)
             case instructions.Load():
-                self.shadowing.needs_load = False
-                bundle = self._context.cache.pin((instruction.checkpoint_id, self.group))
-                self.prepare_load()
-                self._load_task = tasks.start(self.load(bundle))
-                self._load_task.add_done_callback(lambda _: self._context.cache.unpin(bundle))
+                self._start_load((instruction.checkpoint_id, self.group), instruction.source)
+            case instructions.CancelPull():
+                if self._pull is not None:
+                    self._pull.cancel()
             case instructions.PauseLinks():
                 self.link_pause.start(instruction)
             case instructions.Freeze() | instructions.EndCut(is_held=False):
@@ -231,7 +234,28 @@ class SandboxInstance:
         self._end_incarnation()
         self._fork_keeper()
 
-    async def load(self, bundle: Bundle, supply_pages: PageSupplier | None = None) -> None:
+    def _start_load(self, key: BundleKey, source: Source | None) -> None:
+        context = self._context
+        self.prepare_load()
+        self.shadowing.is_shadow, self._pull = False, None
+        if source is None:
+            bundle = context.cache.pin(key)
+            self._load_task = context.tasks.start(self._load(bundle))
+            self._load_task.add_done_callback(lambda _: context.cache.unpin(bundle))
+        else:
+            self._pull = PartialFetch(context, key, source)
+            self._load_task = context.tasks.start(self._load_from_source(self._pull))
+
+    async def _load_from_source(self, pull: PartialFetch) -> None:
+        async with pull:
+            try:
+                bundle = await pull.fetch_pieces()
+            except OSError as error:
+                self._submit(events.LoadFailed(self.instance_id, "source", repr(error)))
+            else:
+                await self._load(bundle, pull.fetch_pages)
+
+    async def _load(self, bundle: Bundle, supply_pages: PageSupplier | None = None) -> None:
         """Restore the pinned `bundle` after `prepare_load`, and submit the result.
 
         With `supply_pages` the bundle is partial, and has just been verified.
@@ -255,12 +279,14 @@ class SandboxInstance:
             self._end_incarnation()
             await load.report_damage()
             await self._reset_ranks()
-            self._submit(events.LoadFailed(self.instance_id, "bundle", str(error)))
+            cause: Literal["bundle", "source"] = "source" if supply_pages else "bundle"
+            self._submit(events.LoadFailed(self.instance_id, cause, str(error)))
         except ConnectionError:
             pass  # `_handle_exit` reports it.
         else:
             self.cuts.is_at_boundary = restored.is_at_boundary
-            self._submit(events.LoadDone(self.instance_id, restored.step, interrupted_step))
+            digest = supply_pages and compute_bundle_digest(bundle.key, bundle.entries.result())
+            self._submit(events.LoadDone(self.instance_id, restored.step, interrupted_step, digest))
 
     async def _reset_ranks(self) -> None:
         if self._ended_incarnation:

@@ -20,8 +20,7 @@ class Shadowing:
     """Executes each `ShadowInstruction` of one instance.
 
     Attributes:
-        is_shadow: The incarnation has been a shadow, so nothing that it says is the job's.
-        needs_load: The instance has been a shadow since its last load.
+        is_shadow: It has been one since its last load, so nothing that it says is the job's.
         lag_seconds: That of a running shadow, once it is known.
     """
 
@@ -34,7 +33,7 @@ class Shadowing:
         send: Callable[[messages.Message, Sequence[int]], None],
         end_incarnation: Callable[[], object],
     ) -> None:
-        self.is_shadow = self.needs_load = False
+        self.is_shadow = False
         self.lag_seconds: float | None = None
         self._context, self._instance_id, self._ranks = context, instance_id, ranks
         self._files, self._send, self._end_incarnation = files, send, end_incarnation
@@ -56,7 +55,6 @@ class Shadowing:
                 self._files.stop_log()
             case instructions.StartShadow():
                 self.is_shadow, self._start = True, instruction
-                self.needs_load = True
                 self._task = self._context.tasks.start(self._start_shadow(instruction))
             case instructions.StopShadow():
                 self.end_shadow("it was stopped")
@@ -65,7 +63,6 @@ class Shadowing:
         """The incarnation has ended."""
         if self._task is not None:
             self._task.cancel()
-        self.is_shadow = False
         self._task = self._logged_id = self._start = self.lag_seconds = None
 
     def accept(self, connection: socket.socket, request: ShadowRequest) -> None:
@@ -88,13 +85,14 @@ class Shadowing:
     def end_shadow(self, problem: str | None) -> None:
         """End the incarnation of a running shadow. The next load finds its pages."""
         if (start := self._start) is not None:
+            self._start = None  # The incarnation's last events may call this method again.
             self._end_incarnation()
             self._context.submit(
                 events.ShadowEnded(self._instance_id, start.checkpoint_id, problem)
             )
 
     async def _start_shadow(self, start: instructions.StartShadow) -> None:
-        if await self._files.start_shadow():
+        if await self._files.start_shadow(self.end_shadow):
             self._send(messages.StartShadow(), ())
             await asyncio.gather(*(self._connect(start, rank) for rank in (*self._ranks, None)))
         else:
