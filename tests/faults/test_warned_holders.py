@@ -16,7 +16,7 @@ TRANSFER_SECONDS = 3
 
 def test_each_warned_holder_sends_one_piece_at_a_time_and_the_commit_first(job):
     """FLEET-1. Each copy takes `TRANSFER_SECONDS` or more, so only parallel ones end together."""
-    job.workload = Workload(state_bytes=STATE_BYTES, large_rank_factor=1)
+    job.workload = Workload(state_bytes=STATE_BYTES, large_rank_factor=1, field_increment=1)
     job.start_workload(
         *(LONG_TIMEOUT, "--spares=0", "--checkpoint-interval=1h", "--store-interval=1h"),
         *(f"--link-bandwidth={STATE_BYTES // TRANSFER_SECONDS}B/s", "--max-loss=10h"),

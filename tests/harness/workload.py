@@ -32,6 +32,7 @@ class Workload:
     large_rank_factor: int = 3
     output_interval: int = 5
     all_to_all_interval: int = 0
+    field_increment: int = 0
 
     def list_arguments(self):
         options = (f"--{name.replace('_', '-')}={value}" for name, value in asdict(self).items())

@@ -22,6 +22,7 @@ parser.add_argument("--state-bytes", type=int, required=True, help="of each ordi
 parser.add_argument("--large-rank-factor", type=int, default=3, help="for the state of rank 1")
 parser.add_argument("--output-interval", type=int, default=10, help="in steps")
 parser.add_argument("--all-to-all-interval", type=int, default=0, help="in steps; 0 for never")
+parser.add_argument("--field-increment", type=int, default=0, help="changes every page each step")
 parser.add_argument("--step-seconds", type=float, default=0.05)
 parser.add_argument("--slow-steps", type=int, default=0, help="these last steps sleep for 1 s")
 arguments = parser.parse_args()
@@ -45,6 +46,8 @@ def advance(state, step):
     halo = np.empty_like(window)
     comm.Sendrecv(window, (rank + 1) % size, recvbuf=halo, source=(rank - 1) % size)
     window[:] = window * MULTIPLIER + halo
+    if arguments.field_increment:
+        state["field"] += np.uint64(arguments.field_increment)
     if arguments.all_to_all_interval and step % arguments.all_to_all_interval == 1:
         received = np.empty(size, np.uint64)
         comm.Alltoall(np.resize(window, size), received)
