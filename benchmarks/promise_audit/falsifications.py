@@ -90,7 +90,8 @@ def report_unrecorded_step(record):
 
 
 def restart_before_saved_step(record):
-    record.events.append({"event": "recovery_finished", "time": float("inf"), "step": -1})
+    record.statuses[-1]["store_step"] = 10**9
+    record.events.append({"event": "recovery_finished", "time": float("inf"), "step": 0})
 
 
 def lose_logged_line(record):
