@@ -55,9 +55,13 @@ class FaultInjector:
         elif isinstance(entry, history.PhaseStarted):
             if entry.source_ids or entry.target_ids:
                 self._source_ids, self._target_ids = entry.source_ids, entry.target_ids
-            for fault in [fault for fault in self._armed_faults if fault.trigger == entry.phase]:
-                self._armed_faults.remove(fault)
-                world.call_later(fault.delay, self._fire, fault)
+            self.fire_triggered_faults(entry.phase)
+
+    def fire_triggered_faults(self, trigger):
+        """`trigger` is a phase of the history, or the name of an instruction of a takeover."""
+        for fault in [fault for fault in self._armed_faults if fault.trigger == trigger]:
+            self._armed_faults.remove(fault)
+            self._world.call_later(fault.delay, self._fire, fault)
 
     def _arm(self, fault):
         self._scheduled_count -= 1
@@ -224,6 +228,10 @@ class FaultInjector:
         ):
             self._world.failed_attempts.add(instance.attempt)
             instance.is_hung = True
+
+    def _inject_divergence(self, hosts, duration):
+        for instance in hosts[0].instances.values():
+            instance.shadow.is_diverging = True
 
     def _inject_stuck_sandbox(self, hosts, duration):
         hosts[0].is_sandbox_stuck = True

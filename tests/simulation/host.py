@@ -262,6 +262,7 @@ class Host:
 
     def _command_instance(self, order):
         instance = self.instances[order.instance_id]
+        self.world.observe_instruction(order)
         if instance.is_alive:
             instance.execute(order)
 
@@ -451,6 +452,7 @@ _HANDLERS = {
     instructions.SetPaused: Host._command_instance,
     instructions.SetReturnAllowed: Host._command_instance,
     instructions.Load: Host._command_instance,
+    instructions.PrepareLoad: Host._command_instance,
     instructions.CancelPull: Host._command_instance,
     instructions.Resume: Host._command_instance,
     **dict.fromkeys(instructions.ShadowInstruction.__subclasses__(), Host._command_instance),

@@ -194,6 +194,28 @@ def save_before_drain(monkeypatch):
     monkeypatch.setattr(CutState, "is_drained", property(lambda self: bool(self.positions)))
 
 
+def switch_before_drain(monkeypatch):
+    is_drained = CutState.is_drained.fget
+
+    def is_drained_or_switch(self):
+        return bool(self.positions) if self.moving_groups else is_drained(self)
+
+    monkeypatch.setattr(CutState, "is_drained", property(is_drained_or_switch))
+
+
+def resume_shadow_without_load(monkeypatch):
+    """Let a shadow that has reached the end of its log pass for its source."""
+    load = InstanceState._load
+
+    def skip_pull(self, order):
+        if order.source is None:
+            load(self, order)
+        else:
+            self._hold(order.position, self._held_step)
+
+    monkeypatch.setattr(InstanceState, "_load", skip_pull)
+
+
 def thaw_after_own_capture(monkeypatch):
     """Let a group go on before the others have saved."""
     finish_capture = InstanceState._finish_capture

@@ -101,6 +101,9 @@ class Instance:
                 self._may_return = order.is_allowed
             case instructions.Load():
                 self._load(order)
+            case instructions.PrepareLoad():
+                require(self.is_held, f"{self.id} must prepare a load while it runs")
+                self.position = None
             case instructions.CancelPull():
                 self._host.cancel_pull(self.id)
             case instructions.Resume():

@@ -23,6 +23,14 @@ SLOW_COMMIT_KINDS = (
     "slow_link", "slow_inbound", "slow_outbound", "store_outage", "read_only_store",
     "store_slowdown",
 )  # fmt: skip
+# The seeds from this one on have long notices, and faults in each phase of their takeovers.
+FIRST_TAKEOVER_SEED = 50_000_000
+TAKEOVER_TRIGGERS = ("Load", "StartLog", "StartShadow", "PauseLinks", "Pull", "Resume")
+TAKEOVER_FAULT_KINDS = (
+    "kill", "silent_kill", "reclaim", "pause", "partition", "link_failure", "connection_reset",
+    "divergence", "obstacle", "rank_crash", "corrupt_cache", "slow_link", "store_outage", "stop",
+    "lost_message", "save_request",
+)  # fmt: skip
 FAULT_KINDS = (
     "reclaim",
     "reclaim",
@@ -174,6 +182,8 @@ def generate_scenario(seed):
     Three seeds in 23 also have a user's operations, every third job is open-ended, and every
     seventh skips its final flush.
     """
+    if seed >= FIRST_TAKEOVER_SEED:
+        return _generate_takeovers(seed)
     if seed >= FIRST_SLOW_COMMIT_SEED:
         return _generate_slow_commits(seed)
     if seed >= FIRST_LINK_SEED:
@@ -196,6 +206,50 @@ def generate_scenario(seed):
         spare_count = scenario.spare_count + drain_count * scenario.group_count
         scenario = replace(scenario, spare_count=spare_count)
     return replace(scenario, faults=scenario.faults + operations)
+
+
+def _generate_takeovers(seed):
+    """Every third seed has only faults that must cost no step."""
+    generator = random.Random(f"takeovers {seed}")
+    choose, uniform, is_lossless = generator.choice, generator.uniform, seed % 3 == 0
+    time, notice_seconds = uniform(4, 10), uniform(15, 30)
+    faults = [
+        Fault(
+            time + index * uniform(0, 4),
+            "reclaim",
+            choose(["owner", "coordinator"]),
+            notice_seconds,
+        )
+        for index in range(choose([1, 1, 2, 3]))
+    ]
+    for _ in range(choose([1, 1, 2, 3])):
+        kind = choose(
+            ("divergence", "reclaim", "save_request") if is_lossless else TAKEOVER_FAULT_KINDS
+        )
+        seconds = notice_seconds if kind == "reclaim" and is_lossless else choose([0.5, 2.0, 8.0])
+        selector = choose(["source", "target", "coordinator", "random"])
+        delay = choose([0.0, 0.05, 0.5, 3.0]) * generator.random()
+        faults.append(Fault(time, kind, selector, seconds, choose(TAKEOVER_TRIGGERS), delay))
+    return Scenario(
+        seed=seed,
+        group_count=choose([1, 2, 3, 3, 4, 6]),
+        spare_count=choose([1, 2, 3]),
+        step_count=50,
+        step_seconds=0.5,
+        transfer_seconds=choose([0.3, 1.0]),
+        changed_share=choose([0.2, 0.5, 1.0]),
+        catch_up_rate=choose([-0.2, 0.0, 0.05, 0.5]),
+        is_link_shared=True,
+        repair_transfer_count=12,
+        boundary_stride=choose([1, 1, 0, 7]),
+        wire_seconds=choose([0.002, 0.2]),
+        message_delay_seconds=choose([0.002, 0.03]),
+        clock_offset_seconds=choose([0.0, 0.05]),
+        free_memory_bytes=choose([0, 10**9]),
+        settings={"checkpoint_interval_seconds": choose([None, None, 3.0])},
+        faults=tuple(faults),
+        forbidden_counts=LOSS_COUNTS if is_lossless else (),
+    )
 
 
 def _generate_tight_notices(seed):

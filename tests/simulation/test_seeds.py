@@ -13,6 +13,7 @@ from tests.simulation.run import run_scenario
 from tests.simulation.scenarios import (
     FIRST_LINK_SEED,
     FIRST_PARTIAL_FAULT_SEED,
+    FIRST_TAKEOVER_SEED,
     Scenario,
     generate_scenario,
 )
@@ -27,6 +28,7 @@ BATCH_SIZE = 20
         *range(0, 8 * BATCH_SIZE, BATCH_SIZE),
         FIRST_PARTIAL_FAULT_SEED,
         FIRST_PARTIAL_FAULT_SEED + BATCH_SIZE,
+        FIRST_TAKEOVER_SEED,
     ],
 )
 def test_batch_of_seeds(first_seed):

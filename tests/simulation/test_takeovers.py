@@ -2,9 +2,119 @@
 
 import pytest
 
+from tests.simulation import mutations
+from tests.simulation.invariants import InvariantError
 from tests.simulation.run import list_counts, run_seeds, select_entries
-from tests.simulation.scenarios import LOSS_COUNTS, Fault
+from tests.simulation.scenarios import LOSS_COUNTS, TAKEOVER_TRIGGERS, Fault
+from tideover.analysis.summary import summarize
 from tideover.protocol import history
+
+TRANSFER_SECONDS = 4.0
+NOTICE = Fault(20, "reclaim", "follower", 45)
+
+
+def run_long_transfers(*faults, uses_shadows=True, **settings):
+    """Return the worlds of a job whose only periodic checkpoint precedes the faults."""
+    defaults = {"seed_count": 2, "changed_share": 0.5, "forbidden_counts": LOSS_COUNTS}
+    return run_seeds(
+        *faults,
+        step_count=250,
+        time_spread=0.1,
+        transfer_seconds=TRANSFER_SECONDS,
+        is_link_shared=True,
+        settings={
+            "checkpoint_interval_seconds": 200.0,
+            "store_interval_seconds": 600.0,
+            "max_loss_seconds": 600.0,
+            "uses_shadows": uses_shadows,
+        },
+        **defaults | settings,
+    )
+
+
+def measure_stall(world):
+    """Return the only interruption's length, in transfer times."""
+    (interruption,) = summarize(world.entries, "finished").interruptions
+    return interruption.seconds / TRANSFER_SECONDS
+
+
+def list_held_groups(world):
+    return [entry.group for entry in select_entries(world, history.Captured) if entry.is_hold]
+
+
+def list_methods(world):
+    return [entry.method for entry in select_entries(world, history.TakeoverFinished)]
+
+
+def test_switch_moves_only_changed_pages_and_stops_no_other_group():
+    for world in run_long_transfers(NOTICE, uses_shadows=False):
+        (takeover,) = select_entries(world, history.TakeoverFinished)
+        (exit_entry, *_) = select_entries(world, history.NodeExited)
+        assert list_held_groups(world) == [takeover.group]
+        assert 0.5 < measure_stall(world) < 0.55
+        (notice,) = select_entries(world, history.NoticeReceived)
+        appends = select_entries(world, history.AppendStarted)
+        assert not [entry for entry in appends if notice.time < entry.time < exit_entry.time]
+
+
+def test_shadow_that_catches_up_leaves_almost_no_transfer():
+    for world in run_long_transfers(NOTICE):
+        assert list_methods(world) == ["live"]
+        assert measure_stall(world) < 0.1
+
+
+def test_shadow_that_is_still_behind_at_the_end_of_the_slack_is_awaited():
+    for world in run_long_transfers(NOTICE, catch_up_rate=0.05):
+        assert list_methods(world) == ["live"]
+        assert 0.1 < measure_stall(world) < 0.35
+
+
+@pytest.mark.parametrize(
+    ("faults", "catch_up_rate"),
+    [((Fault(20, "divergence", "target", trigger="StartShadow", delay=1),), 0.3), ((), -0.2)],
+    ids=["diverging", "slow"],
+)
+def test_useless_shadow_costs_no_more_than_the_changed_pages(faults, catch_up_rate):
+    for world in run_long_transfers(NOTICE, *faults, catch_up_rate=catch_up_rate):
+        assert select_entries(world, history.ShadowStarted)
+        assert list_methods(world) == ["copy"]
+        assert measure_stall(world) < 0.55
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        Fault(20, "obstacle", "source", 7, "takeover"),
+        Fault(20, "slow_inbound", "target", 60, "PauseLinks"),
+    ],
+    ids=lambda fault: fault.kind,
+)
+def test_switch_that_cannot_end_becomes_a_hold_with_a_commit(fault):
+    for world in run_long_transfers(NOTICE, fault, uses_shadows=False, slow_link_factor=30):
+        holds = (entry for entry in select_entries(world, history.Captured) if entry.is_hold)
+        assert {entry.checkpoint_id for entry in holds} & {
+            record.checkpoint_id for record in world.store.records
+        }
+
+
+@pytest.mark.parametrize("selector", ["source", "target", "coordinator"])
+@pytest.mark.parametrize("trigger", TAKEOVER_TRIGGERS)
+def test_loss_of_a_node_in_each_phase(selector, trigger):
+    fault = Fault(20, "silent_kill", selector, trigger=trigger)
+    worlds = run_long_transfers(NOTICE, fault, seed_count=1, forbidden_counts=("relaunch_count",))
+    assert len(select_entries(worlds[0], history.FaultInjected)) == 2
+    if selector == "target" and trigger != "Resume":
+        assert list_counts(worlds, "rollback_count") == [0]
+
+
+@pytest.mark.parametrize(
+    ("mutate", "promise"),
+    [(mutations.switch_before_drain, "P3"), (mutations.resume_shadow_without_load, "P2")],
+)
+def test_defect_of_a_switch_is_caught(monkeypatch, mutate, promise):
+    mutate(monkeypatch)
+    with pytest.raises(InvariantError, match=f"^{promise}"):
+        run_long_transfers(NOTICE, wire_seconds=1.0, seed_count=6)
 
 
 @pytest.mark.parametrize("gap_seconds", [0.1, 1.5])

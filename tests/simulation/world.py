@@ -14,7 +14,7 @@ from tests.simulation.network import Network
 from tests.simulation.notices import NoticeBounds
 from tests.simulation.scheduler import Scheduler
 from tests.simulation.store import Store
-from tideover.protocol import history
+from tideover.protocol import history, instructions
 
 RECOVERY_BOUND_SECONDS = 90.0
 
@@ -82,6 +82,10 @@ class World(Scheduler):
         self.trace(entry.node_id, entry)
         self.entries.append(entry)
         self._injector.observe(entry)
+
+    def observe_instruction(self, order):
+        is_pull = isinstance(order, instructions.Load) and order.source is not None
+        self._injector.fire_triggered_faults("Pull" if is_pull else type(order).__name__)
 
     def record_as_launcher(self, entry):
         self.record(msgspec.structs.replace(entry, time=self.now, node_id="launcher"))

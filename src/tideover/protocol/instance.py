@@ -158,6 +158,10 @@ class InstanceState:
         self._follow_base(order.base_id)
         if not is_routed and route is not None and self._follow_shadow(order, route):
             return
+        is_preloaded = not is_routed and self.report.position not in (None, self.report.launch_id)
+        if is_preloaded and order.position is None and directive.cut is not None:
+            self._update(position=None)
+            self._output.append(instructions.PrepareLoad(self._id))
         is_current = is_routed and self.report.generation == header.generation
         is_at_position = self.report.position is not None and self.report.position == order.position
         if not is_routed or header.state != "running" or not (is_current or is_at_position):

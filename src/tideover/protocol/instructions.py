@@ -173,6 +173,10 @@ class Load(InstanceInstruction, frozen=True):
     source: Source | None = None
 
 
+class PrepareLoad(InstanceInstruction, frozen=True):
+    """A `Load` follows, so end the held ranks now, and hash the memory that it will reuse."""
+
+
 class CancelPull(InstanceInstruction, frozen=True):
     """Make a running `Load` from a source fail soon, unless it has all of its pages."""
 

@@ -10,11 +10,11 @@ NOTICE_MARGIN = 0.1
 MAX_STORE_MARGIN_SECONDS = 300.0
 # A cut that cannot wait for long gives the ranks at most this time to reach a step boundary.
 BOUNDARY_TIMEOUT_SECONDS = 1.0
-# The slack, in commit latencies, that a shadow needs at its start, that any pre-copy needs to go
-# on, and that a switch needs. With less, the job holds and commits.
-SHADOW_SLACK_LATENCIES = 2.5
-PRECOPY_SLACK_LATENCIES = 1.25
-SWITCH_SLACK_LATENCIES = 0.5
+# The slack, in multiples of a switch's longest duration, that a shadow needs at its start, that any
+# pre-copy needs to go on, and that a switch needs. With less, the job holds and commits.
+SHADOW_SLACK_FACTOR = 2.5
+PRECOPY_SLACK_FACTOR = 1.25
+SWITCH_SLACK_FACTOR = 0.5
 # A shadow costs a capture on every node and one more on its own, and this much for its start.
 SHADOW_START_SECONDS = 0.1
 # It runs while its lag falls by this share of the time, and for at most this many transfer times.

@@ -110,6 +110,8 @@ class SandboxInstance:
             case instructions.CancelPull():
                 if self._pull is not None:
                     self._pull.cancel()
+            case instructions.PrepareLoad():
+                self.prepare_load()
             case instructions.PauseLinks():
                 self.link_pause.start(instruction)
             case instructions.Freeze() | instructions.EndCut(is_held=False):

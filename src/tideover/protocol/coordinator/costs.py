@@ -31,6 +31,7 @@ class Costs:
         first_copy_rounds: How many bundles of departing nodes each of those has to receive.
         copy_seconds: The time until the safe nodes have received those bundles.
         lacks_copy_targets: No node is safe, or too few to receive those bundles within the notice.
+        late_standby_ids: The nodes whose load has outlasted a switch, during the current notices.
     """
 
     _parameters: Parameters
@@ -42,6 +43,7 @@ class Costs:
     first_copy_rounds: int = 1
     copy_seconds: float = 0.0
     lacks_copy_targets: bool = False
+    late_standby_ids: set[str] = field(default_factory=set)
     _has_full_cache: bool = False  # One has refused a bundle during the current notices.
     _median_transfer_seconds: float = 0.0
     _target_transfer_seconds: float = 0.0
@@ -82,6 +84,8 @@ class Costs:
         notice_seconds = min(
             filter(None, (item.state.notice_seconds for item in members)), default=math.inf
         )
+        if len(safe_members) == len(members):
+            self.late_standby_ids.clear()
         self._has_full_cache = notice_seconds < math.inf and (
             self._has_full_cache or any(member.state.refusals for member in safe_members)
         )
@@ -95,9 +99,8 @@ class Costs:
     def is_slow(self, member: Member) -> bool:
         """Return whether the member's link is too slow for the copies of a departing node."""
         max_seconds = SLOW_TRANSFER_FACTOR * self._median_transfer_seconds
-        return (
-            member.measurements.transfer_seconds > max_seconds or member.node_id in self._slow_ids
-        )
+        is_noted = member.node_id in self._slow_ids or member.node_id in self.late_standby_ids
+        return member.measurements.transfer_seconds > max_seconds or is_noted
 
     def note_slow_nodes(self, node_ids: set[str]) -> None:
         """These nodes lost to a hedge in the last checkpoint, so they have measured no time."""

@@ -68,9 +68,14 @@ class CutSchedule:
         """A switch has no remedy for a slow or failing transfer, unlike a hold."""
         is_overdue = self._environment.now - switch.started_at > self._costs.load_timeout_seconds
         has_failed = self._takeovers.has_failed_pull(switch.checkpoint_id)
-        if set(self._takeovers.list_ready_groups()).isdisjoint(switch.cut.moving_groups):
+        groups = set(self._takeovers.list_ready_groups()).intersection(switch.cut.moving_groups)
+        if not groups:
             self._checkpoints.end_switch()
         elif is_overdue or has_failed or self._needs_commit():
+            load_seconds = self._environment.now - switch.cut.changed_at
+            if switch.is_captured and load_seconds > self._costs.latency_seconds:
+                targets = (self._takeovers.by_group[group].target for group in groups)
+                self._costs.late_standby_ids.update(route.node_id for route in targets)
             self._checkpoints.start_attempt(is_hold=True)
 
     def _stop_ranks(self) -> None:

@@ -6,6 +6,7 @@ See journal/bugs/bug-fleet-1-notice-to-both-holders.md.
 """
 
 import math
+from collections import Counter, defaultdict
 from collections.abc import Container, Sequence
 from dataclasses import dataclass, field
 from enum import IntEnum
@@ -71,6 +72,14 @@ class FirstCopies:
     _priorities: dict[BundleKey, Priority] = field(default_factory=dict)
     # The copy that has a node's link, by node id. A departing node sends, and a safe one receives.
     _link_users: dict[str, FirstCopy] = field(default_factory=dict)
+    # Indexes of one round, without which its work would be quadratic in the requests.
+    _requests_by_holder: dict[Member, list[Request]] = field(default_factory=dict)
+    _request_counts: Counter[str] = field(default_factory=Counter)  # By checkpoint id.
+    _standby_groups: dict[str, int] = field(default_factory=dict)  # By node id.
+    _idle_targets: dict[str, None] = field(default_factory=dict)  # Neither full nor slow, in order.
+    _refused_keys: set[BundleKey] = field(default_factory=set)
+    # The results of `_list_targets`, for each refused bundle and under None for all others.
+    _fallback_targets: dict[BundleKey | None, list[str]] = field(default_factory=dict)
 
     def adopt_copies(self, copies: tuple[FirstCopy, ...]) -> None:
         """Continue the copies of the coordinator that delegated its role."""
@@ -92,11 +101,12 @@ class FirstCopies:
         now, previous = self._environment.now, self.copies
         self.copies, self._link_users = {}, {}
         self._priorities = {key: self._get_priority(item) for key, item in self.requests.items()}
+        safe_members = self._members.list_safe() if self.requests else []
+        self._index_requests(safe_members)
         for key, copy in previous.items():
             request = self.requests.get(key)
             if request and copy.source_id not in blocked_ids and self._may_continue(copy, request):
                 self._add_copy(copy)
-        safe_members = self._members.list_safe() if self.requests else []
         for request in sorted(self.requests.values(), key=self._get_order):
             if request.key not in self.copies:
                 self._start_copy(request, safe_members, blocked_ids)
@@ -124,14 +134,31 @@ class FirstCopies:
         """
         source, round_count = self._members.by_node[copy.source_id], 1
         if includes_queue:
-            bundle_count = sum(key[0] == copy.key[0] for key in self.requests)
-            round_count = math.ceil(bundle_count / self._costs.target_count)
+            round_count = math.ceil(self._request_counts[copy.key[0]] / self._costs.target_count)
         seconds = round_count * self._costs.compute_first_copy_seconds(source)
         return self._started_at[copy] + seconds < source.deadline
 
     def is_link_used(self, node_id: str) -> bool:
         """Return whether the node sends or receives a first copy that is not overdue."""
         return node_id in self._link_users
+
+    def _index_requests(self, safe_members: list[Member]) -> None:
+        self._requests_by_holder = defaultdict(list)
+        for request in self.requests.values():
+            for member in request.holders:
+                self._requests_by_holder[member].append(request)
+        self._request_counts = Counter(key[0] for key in self.requests)
+        self._standby_groups = {
+            takeover.target.node_id: group for group, takeover in self._takeovers.by_group.items()
+        }
+        members = sorted(safe_members, key=lambda item: item.node_id in self._standby_groups)
+        self._idle_targets = dict.fromkeys(
+            member.node_id
+            for member in members
+            if not (member.state.refusals or self._costs.is_slow(member))
+        )
+        self._refused_keys = {item.key for member in members for item in member.state.refusals}
+        self._fallback_targets = {}
 
     def _get_priority(self, request: Request) -> Priority:
         checkpoint_id = request.key[0]
@@ -183,6 +210,7 @@ class FirstCopies:
     def _add_copy(self, copy: FirstCopy) -> None:
         """A copy to a full cache moves no bytes, so it takes no link."""
         self.copies[copy.key] = copy
+        self._idle_targets.pop(copy.target_id, None)
         target = self._members.by_node.get(copy.target_id)
         if target is not None and target.state.refusals:
             return
@@ -204,18 +232,16 @@ class FirstCopies:
             for member in self._list_sources(request)
             if member.node_id not in blocked_ids and self._may_take_link(request, member.node_id)
         ]
-        targets = [
-            node_id
-            for node_id in (self._list_targets(request, safe_members) if sources else ())
-            if self._may_take_link(request, node_id)
-        ]
-        if not targets:
+        target_id = self._choose_target(request, safe_members) if sources else None
+        if target_id is None:
             return
-        ends = (min(sources, key=self.is_link_used), min(targets, key=self.is_link_used))
+        ends = (min(sources, key=self.is_link_used), target_id)
         for node_id in ends:
             if copy := self._link_users.get(node_id):
                 del self._link_users[copy.source_id], self._link_users[copy.target_id]
                 del self.copies[copy.key]
+                if copy.target_id != target_id:
+                    self._fallback_targets.clear()
         self._add_copy(FirstCopy(request.key, *ends))
 
     def _list_sources(self, request: Request) -> list[Member]:
@@ -226,8 +252,8 @@ class FirstCopies:
 
         def get_rating(member: Member) -> tuple[bool, ...]:
             queued_count = sum(
-                item.holders == [member] and key not in self.copies and item is not request
-                for key, item in self.requests.items()
+                len(item.holders) == 1 and item.key not in self.copies and item is not request
+                for item in self._requests_by_holder[member]
             )
             return (
                 member.is_suspected,
@@ -240,30 +266,59 @@ class FirstCopies:
         best_rating = min(map(get_rating, request.holders))
         return [member for member in request.holders if get_rating(member) == best_rating]
 
-    def _list_targets(self, request: Request, safe_members: list[Member]) -> list[str]:
-        """Return the nodes that are neither full nor slow, if there are any, best first."""
+    def _choose_target(self, request: Request, safe_members: list[Member]) -> str | None:
+        """Return the best node with a free link, or else one whose link the request may take."""
         if request.is_load:
-            return list(request.target_ids)
+            (node_id,) = request.target_ids
+        elif self._idle_targets:
+            takeover = self._takeovers.by_group.get(request.key[1])
+            node_ids = [*request.target_ids, next(iter(self._idle_targets))]
+            node_ids += [takeover.target.node_id] if takeover else []
+            idle_ids = [node_id for node_id in node_ids if node_id in self._idle_targets]
+            node_id = self._sort_targets(request, idle_ids)[0]
+        else:
+            refused_key = request.key if request.key in self._refused_keys else None
+            if refused_key not in self._fallback_targets:
+                self._fallback_targets[refused_key] = self._list_targets(request, safe_members)
+            node_ids = self._fallback_targets[refused_key]
+            if not node_ids:
+                return None
+            node_id = node_ids[0]
+        if not self._may_take_link(request, node_id):
+            return None
+        for node_ids in self._fallback_targets.values():
+            if node_id in node_ids:
+                node_ids.remove(node_id)
+                node_ids.append(node_id)
+        return node_id
+
+    def _list_targets(self, request: Request, safe_members: list[Member]) -> list[str]:
+        """Return the nodes that are neither full nor slow, if there are any, best first.
+
+        Of those that receive a copy, the best loses least if that is cancelled.
+        """
         ratings = {
             member.node_id: (member.lacks_room(request.key), self._costs.is_slow(member))
             for member in safe_members
         }
         best_rating = min(ratings.values(), default=None)
         used_ids = {copy.target_id for copy in self.copies.values()}
-        standby_groups = {
-            takeover.target.node_id: group for group, takeover in self._takeovers.by_group.items()
-        }
-        # A standby's link is for its own group's hold, which it would otherwise have to load.
+
+        def get_loss(node_id: str) -> tuple[bool, int, float]:
+            if (copy := self._link_users.get(node_id)) is None:
+                return False, node_id in used_ids, 0.0
+            return True, -self._priorities[copy.key], self._get_elapsed_seconds(copy)
+
+        node_ids = dict.fromkeys((*request.target_ids, *ratings))
+        best_ids = [node_id for node_id in node_ids if ratings[node_id] == best_rating]
+        return sorted(self._sort_targets(request, best_ids), key=get_loss)
+
+    def _sort_targets(self, request: Request, node_ids: list[str]) -> list[str]:
+        """A standby's link is for its own group's hold, which it would otherwise have to load."""
         is_attempt = self._priorities[request.key] in (Priority.URGENT_ATTEMPT, Priority.ATTEMPT)
         own_group = request.key[1] if is_attempt else -1
-        return sorted(
-            (item for item in (*request.target_ids, *ratings) if ratings[item] == best_rating),
-            key=lambda item: (
-                item in used_ids,
-                standby_groups.get(item) != own_group,
-                item in standby_groups,
-            ),
-        )
+        groups = self._standby_groups
+        return sorted(node_ids, key=lambda item: (groups.get(item) != own_group, item in groups))
 
     def _may_take_link(self, request: Request, node_id: str) -> bool:
         """A flush's copy always yields. An attempt's yields to a commit that cannot wait for it."""
@@ -293,9 +348,10 @@ class FirstCopies:
         if not holders:
             return False
         holder_ids = {member.node_id for member in holders}
+        requests = {item.key: item for node in holders for item in self._requests_by_holder[node]}
         queued_count = sum(
             {member.node_id for member in remaining} <= holder_ids
-            for key, item in self.requests.items()
+            for key, item in requests.items()
             if key[0] == request.key[0]
             and key not in self.copies
             and (remaining := list_remaining_holders(item))

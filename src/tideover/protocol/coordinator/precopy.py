@@ -13,8 +13,8 @@ from tideover.protocol.takeover_policy import (
     MAX_KEPT_LAG_SHARE,
     MAX_SHADOW_TRANSFER_COUNT,
     MIN_CATCH_UP_RATE,
-    PRECOPY_SLACK_LATENCIES,
-    SHADOW_SLACK_LATENCIES,
+    PRECOPY_SLACK_FACTOR,
+    SHADOW_SLACK_FACTOR,
     compute_caught_up_lag,
     is_shadow_worthwhile,
 )
@@ -30,9 +30,20 @@ class Precopy:
     _costs: Costs
     _checkpoints: Checkpoints
 
-    def has_time(self, owner: Member, latency_count: float = PRECOPY_SLACK_LATENCIES) -> bool:
-        """Return whether the owner's slack exceeds `latency_count` of its commit latencies."""
-        return owner.slack_seconds > latency_count * self._costs.compute_first_copy_latency(owner)
+    def estimate_switch_seconds(self, takeover: Takeover, owner: Member) -> float:
+        """Return the longest time for a switch, given that any shadow predicts the pages."""
+        seconds = self._costs.compute_first_copy_latency(owner)
+        progress = self._members.get_progress(takeover.target)
+        if takeover.base_id is None or progress is None or progress.lag_seconds is None:
+            return seconds
+        costs, parameters = self._costs.highest, self._environment.parameters
+        shadow_seconds = progress.lag_seconds + 2 * costs.capture_seconds
+        return min(seconds, shadow_seconds + costs.step_seconds + 2 * parameters.heartbeat_seconds)
+
+    def has_time(self, takeover: Takeover, owner: Member) -> bool:
+        """Return whether the switch can be delayed, and still end before the last safe moment."""
+        seconds = self.estimate_switch_seconds(takeover, owner)
+        return owner.slack_seconds > PRECOPY_SLACK_FACTOR * seconds
 
     def advance_takeover(self, takeover: Takeover, standby: InstanceReport, owner: Member) -> bool:
         """Enter the next phase if that is due. Return False when the group should move."""
@@ -40,7 +51,7 @@ class Precopy:
         if newest is None:
             return False
         is_held = self._checkpoints.hold is not None or self._costs.lacks_copy_targets
-        may_continue = not is_held and self.has_time(owner)
+        may_continue = not is_held and self.has_time(takeover, owner)
         if takeover.phase == "shadowing":
             return self._watch_shadow(takeover, standby, may_continue=may_continue)
         if not may_continue:
@@ -73,7 +84,8 @@ class Precopy:
         return (
             self._environment.parameters.uses_shadows
             and is_shadow_worthwhile(self._costs.get_node_costs(owner))
-            and self.has_time(owner, SHADOW_SLACK_LATENCIES)
+            and owner.slack_seconds
+            > SHADOW_SLACK_FACTOR * self._costs.compute_first_copy_latency(owner)
         )
 
     def _watch_shadow(

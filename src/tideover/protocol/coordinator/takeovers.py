@@ -1,5 +1,6 @@
 """Moves groups off departing and shared nodes while the job runs, or pauses it in time."""
 
+import itertools
 from dataclasses import dataclass, field
 
 from tideover.protocol import history
@@ -21,7 +22,7 @@ from tideover.protocol.messages import (
     TakeoverPhase,
     TakeoverState,
 )
-from tideover.protocol.takeover_policy import SWITCH_SLACK_LATENCIES
+from tideover.protocol.takeover_policy import SWITCH_SLACK_FACTOR
 
 
 @dataclass(eq=False)
@@ -59,8 +60,7 @@ class Takeovers:
         ready_groups = self.list_ready_groups()
         if not ready_groups or self._checkpoints.hold is not None:
             return bool(ready_groups)
-        owners = map(self._map.get_owner, ready_groups)
-        if not all(owner and self._precopy.has_time(owner) for owner in owners):
+        if not all(itertools.starmap(self._precopy.has_time, self._list_ready_moves())):
             return True
         is_awaited = any(item.is_precopying for item in self.by_group.values())
         return not (is_awaited or self._is_burst_open(("preparing", "deferred")))
@@ -77,8 +77,9 @@ class Takeovers:
 
     def has_time_for_switch(self) -> bool:
         """Return whether a switch of the ready groups can end before any last safe moment."""
-        owners = (owner for _, owner in self.list_warned_owners())
-        return all(self._precopy.has_time(owner, SWITCH_SLACK_LATENCIES) for owner in owners)
+        times = itertools.starmap(self._precopy.estimate_switch_seconds, self._list_ready_moves())
+        seconds = SWITCH_SLACK_FACTOR * max(times, default=0.0)
+        return all(owner.slack_seconds > seconds for _, owner in self.list_warned_owners())
 
     def list_warned_owners(self) -> list[tuple[int, Member]]:
         """Return each group on a node with a deadline, and that node, earliest deadline first."""
@@ -257,6 +258,10 @@ class Takeovers:
             needs_links = is_target_busy or self._holds_unprotected_commit(owner)
             is_deferred = needs_links and owner.slack_seconds > 0
             takeover.enter_phase("deferred" if is_deferred else "copying", now)
+
+    def _list_ready_moves(self) -> list[tuple[Takeover, Member]]:
+        owners = ((group, self._map.get_owner(group)) for group in self.list_ready_groups())
+        return [(self.by_group[group], owner) for group, owner in owners if owner]
 
     def _is_burst_open(self, awaited_phases: tuple[TakeoverPhase, ...]) -> bool:
         """Return whether a takeover has just started, or is in `awaited_phases` and not overdue."""

@@ -166,7 +166,8 @@ class Transfers:
         self.needed_ids.update(member.node_id for member in holders)
         target = self._members.by_node.get(node_id)
         if holders and target and target.is_safe and self._inventory.lacks_safe_copy(key):
-            self._first_copies.add_request(Request(key, digest, holders, [node_id], is_load=True))
+            is_load = node_id not in self._costs.late_standby_ids  # Else another node comes first.
+            self._first_copies.add_request(Request(key, digest, holders, [node_id], is_load))
         elif (order := self._create_order(key, digest, holders)).sources:
             self.fetches[node_id][key] = order
 
