@@ -349,7 +349,7 @@ def run_incarnations(plan):
     while True:
         connection, child_connection = create_socket_pair()
         retainer_channel, child_channel = create_socket_pair()
-        retainers = RetainerAccess(child_channel, factory.user_namespace)
+        retainers = RetainerAccess(child_channel, factory)
         retainers = retainers if generator.random() < IN_PLACE_SHARE else None
         if (pid := os.fork()) == 0:
             try:

@@ -112,6 +112,12 @@ class _Relations:
         return None
 
 
+@functools.cache
+def find_executable() -> bytes:
+    """Return what a process executes before its restore. Any will do, since none of it runs."""
+    return os.fsencode(os.path.realpath(sys.executable))
+
+
 def restore_hierarchy(restoration: Restoration) -> dict[int, StoppedProcess]:
     """Create all processes, threads and zombies, and return the processes that are alive."""
     builder = _HierarchyBuilder(restoration)
@@ -133,7 +139,6 @@ class _HierarchyBuilder(_Relations):
         super().__init__(processes := restoration.image.processes)
         self.created: dict[int, StoppedProcess] = {}
         self._restoration, self._context = restoration, restoration.context
-        self._executable = os.fsencode(os.path.realpath(sys.executable))  # Any will do.
         self._sharing_pids: set[int] = set()  # These have, or are to get, a retained address space.
         self._retaining_pids: dict[int, int] = {}  # These keep it, by the index of their rank.
         self._temporary_parents: dict[int, StoppedThread | None] = {}
@@ -228,7 +233,7 @@ class _HierarchyBuilder(_Relations):
             self._create_tree(child, created.threads[child.parent_tid])
         if process.pid in self._sharing_pids and process.pid not in self._retaining_pids.values():
             self._sharing_pids.remove(process.pid)
-            created.execute(self._executable)
+            created.execute(find_executable())
 
     def _create_temporary(self, pid: int, parent: StoppedProcess | None) -> StoppedProcess:
         self._temporary_parents[pid] = thread = parent.leader if parent else None
@@ -245,7 +250,9 @@ class _HierarchyBuilder(_Relations):
         write_last_pid(pid - 1)
         is_shared = parent is not None and parent.process.pid in self._sharing_pids
         if parent is None:
-            process = self._context.tracer.create_stopped_process(self._executable, prepare_process)
+            process = self._context.tracer.create_stopped_process(
+                find_executable(), prepare_process
+            )
         else:
             has_exit_signal = pid not in self.processes or self.processes[pid].has_exit_signal
             process = parent.clone_process(signal.SIGCHLD * has_exit_signal | _CLONE_VM * is_shared)
@@ -255,7 +262,7 @@ class _HierarchyBuilder(_Relations):
             resource.prlimit(pid, resource.RLIMIT_STACK, stack_limits)
             needs_exec = True
         if needs_exec and pid not in self._sharing_pids:
-            process.execute(self._executable)
+            process.execute(find_executable())
         self.created[pid] = process
         return process
 

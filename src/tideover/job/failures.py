@@ -9,7 +9,7 @@ from pathlib import Path
 from types import TracebackType
 
 from tideover.job.open_files import flush_files
-from tideover.job.records import FAILURE_PATH
+from tideover.sandbox.settings import FAILURE_PATH
 
 MAX_MESSAGE_LENGTH = 16_000
 

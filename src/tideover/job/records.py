@@ -10,8 +10,6 @@ from tideover.state.format import Block
 FORMAT_VERSION = 3
 # While a rank waits at a step boundary, this file has its `StateIndex`. It is part of the image.
 INDEX_PATH = "/run/tideover/state-{rank}"
-# Why the rank has exited with an error, as text.
-FAILURE_PATH = "/run/tideover/failure-{rank}"
 # Below the import's directory. Each of `ImportDescription.roots` is a further directory there.
 DESCRIPTION_NAME = "description"
 STATE_NAME, SCRATCH_NAME, RECORD_NAME = "{rank}/state", "{rank}/scratch", "{rank}/record"

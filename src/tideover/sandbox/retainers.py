@@ -12,7 +12,6 @@ import os
 import resource
 import signal
 import socket
-import sys
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
@@ -20,6 +19,7 @@ import msgspec
 
 from tideover.errors import RetryError
 from tideover.image.context import RetainedMapping
+from tideover.image.hierarchy import find_executable
 from tideover.sandbox import confinement, namespaces, seccomp, survey
 from tideover.support import procfs
 from tideover.support.channel import receive_message, send_message
@@ -49,9 +49,14 @@ class ReleaseRetainer(msgspec.Struct, frozen=True, array_like=True, tag=True):
     index: int
 
 
-_decoder: msgspec.msgpack.Decoder[CreateSeed | ReleaseRetainer] = msgspec.msgpack.Decoder(
-    CreateSeed | ReleaseRetainer
-)
+class KeepDigests(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """Has no reply."""
+
+    file_digests: dict[tuple[int, ...], bytes]
+
+
+_Request = CreateSeed | ReleaseRetainer | KeepDigests
+_decoder: msgspec.msgpack.Decoder[_Request] = msgspec.msgpack.Decoder(_Request)
 
 
 class RetainerFactory:
@@ -60,10 +65,12 @@ class RetainerFactory:
     Attributes:
         user_namespace: The descriptor of the namespace that all of the node's sandboxes share, or
             None. An address space belongs to the user namespace of its exec.
+        file_digests: Those that the node's sandboxes have computed of the host's files.
     """
 
     def __init__(self, tracer: Tracer) -> None:
         self.tracer = tracer
+        self.file_digests: dict[tuple[int, ...], bytes] = {}
         self.user_namespace: int | None = None
         if namespaces.needs_user_namespace():
             with contextlib.suppress(OSError):  # The keeper tries again, and reports the error.
@@ -92,7 +99,7 @@ class RetainerFactory:
             allow = seccomp.ALLOW
             seccomp.install_filter(seccomp.compile_filter(rules, seccomp.Rule(allow), allow))
 
-        executable = os.fsencode(os.path.realpath(sys.executable))
+        executable = find_executable()
         template = self.tracer.create_stopped_process(executable, prepare_process)
         batch = CallBatch()
         batch.add_call(Call.PRCTL, _PR_SET_NAME, RETAINER_NAME.encode())
@@ -143,7 +150,9 @@ class RetainerPool:
         request, descriptors = receive_message(channel, _decoder)
         self._slices = iter(())
         try:
-            if isinstance(request, ReleaseRetainer):
+            if isinstance(request, KeepDigests):
+                self._factory.file_digests |= request.file_digests
+            elif isinstance(request, ReleaseRetainer):
                 self._release(request.index)
                 send_message(channel, None)
             else:

@@ -9,6 +9,7 @@ and none can see an error, ignore it, and report success.
 """
 
 import contextlib
+import functools
 import os
 import resource
 import select
@@ -22,6 +23,7 @@ from typing import NamedTuple, NoReturn
 from tideover.errors import ConfigurationError, ProgramError
 from tideover.filesystem.device import FuseDescriptors
 from tideover.sandbox import allowlist, confinement, isolation, mounts, namespaces
+from tideover.sandbox.retainers import RetainerFactory
 from tideover.sandbox.seeds import Seeds
 from tideover.sandbox.settings import SAVED_DIRECTORIES, SandboxSettings, is_below_any
 from tideover.support.libc import Call, call_kernel, open_signal_descriptor
@@ -40,10 +42,10 @@ _EXIT_TIMEOUT_MS = 100
 
 
 class RetainerAccess(NamedTuple):
-    """The channel that a `RetainerPool` serves, and the `user_namespace` of its factory."""
+    """The channel that a `RetainerPool` serves, and a forked copy of that pool's factory."""
 
     channel: socket.socket
-    user_namespace: int | None
+    factory: RetainerFactory
 
 
 class Sandbox:
@@ -51,20 +53,28 @@ class Sandbox:
 
     Attributes:
         saved_directories: The private tmpfs mounts, which belong to an image.
+        file_digests: For `ImageContext`, with those of the node's earlier sandboxes.
         seeds: Creates processes in retained address spaces, if the sandbox has retainers.
     """
 
-    def __init__(
-        self, retainer_channel: socket.socket | None = None, root_directory: str = "/"
-    ) -> None:
+    def __init__(self, retainers: RetainerAccess | None = None, root_directory: str = "/") -> None:
         self.tracer = Tracer(self._describe_refusal)
         self._is_isolated = False
         self.saved_directories = SAVED_DIRECTORIES
-        cookie = self.tracer.clock_cookie
-        self._filters = {item: allowlist.create_filter(item, cookie) for item in (False, True)}
+        self._create_filter = functools.cache(
+            functools.partial(allowlist.create_filter, clock_cookie=self.tracer.clock_cookie)
+        )
         self.seeds = None
-        if retainer_channel is not None:
-            self.seeds = Seeds(retainer_channel, self.tracer, root_directory, self._filters[True])
+        if retainers is not None:
+            self.seeds = Seeds(retainers.channel, self.tracer, root_directory, self._create_filter)
+        self.file_digests = retainers.factory.file_digests if retainers else {}
+        self._shared_digest_count = len(self.file_digests)
+
+    def share_file_digests(self) -> None:
+        """Give the new `file_digests` to the node's later sandboxes."""
+        if self.seeds and len(self.file_digests) != self._shared_digest_count:
+            self._shared_digest_count = len(self.file_digests)
+            self.seeds.send_file_digests(self.file_digests)
 
     def start_process(
         self,
@@ -89,6 +99,7 @@ class Sandbox:
             except OSError as error:
                 raise ConfigurationError(f"cannot run {command[0]}: {error.strerror}") from None
 
+        self._create_filter(False)  # Once for all children.
         return self.tracer.start_process(execute)
 
     def isolate_sockets(self) -> None:
@@ -111,7 +122,7 @@ class Sandbox:
         If it `is_restoring`, it keeps CAP_CHECKPOINT_RESTORE through an exec, and its filter also
         reports the calls that read CPU times and file identities.
         """
-        confinement.confine_process(self._filters[is_restoring], is_restoring)
+        confinement.confine_process(self._create_filter(is_restoring), is_restoring)
 
 
 def enter_sandbox(
@@ -135,15 +146,14 @@ def enter_sandbox(
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     raise_descriptor_limit()
     parent = _open_process(os.getppid()) if os.getppid() else None
-    server_pid = connection = fuse_descriptor = retainer_channel = None
+    server_pid = connection = fuse_descriptor = None
     if retainers is not None:
-        retainer_channel = retainers.channel
-        kept_descriptors = (*kept_descriptors, retainer_channel.fileno())
+        kept_descriptors = (*kept_descriptors, retainers.channel.fileno())
     if run_file_server is not None:
         server_pid, connection = _start_file_server(run_file_server, server_descriptors)
     with _explain_failure():
-        if retainers is not None and retainers.user_namespace is not None:
-            call_kernel(Call.SETNS, retainers.user_namespace, 0)
+        if retainers is not None and retainers.factory.user_namespace is not None:
+            call_kernel(Call.SETNS, retainers.factory.user_namespace, 0)
         elif namespaces.needs_user_namespace():
             namespaces.enter_user_namespace()
         namespaces.prepare_child_namespaces(
@@ -171,7 +181,7 @@ def enter_sandbox(
         _restrict_imports(settings.read_only_directories)
     os.chroot(settings.mount_directory)
     os.chdir("/")
-    return Sandbox(retainer_channel, settings.mount_directory)
+    return Sandbox(retainers, settings.mount_directory)
 
 
 @contextlib.contextmanager

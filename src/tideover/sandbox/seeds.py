@@ -6,12 +6,13 @@ import os
 import resource
 import signal
 import socket
+from collections.abc import Callable
 
 import msgspec
 
 from tideover.image.context import RetainedMapping, Seed
 from tideover.sandbox import confinement, namespaces, seccomp
-from tideover.sandbox.retainers import CreateSeed, ReleaseRetainer
+from tideover.sandbox.retainers import CreateSeed, KeepDigests, ReleaseRetainer
 from tideover.sandbox.survey import add_namespace_calls
 from tideover.support.channel import receive_message, send_message
 from tideover.support.libc import Call, open_process_descriptor
@@ -27,11 +28,15 @@ class Seeds:
     """Implements `RetainedMemory` with the `RetainerPool` that serves `channel`."""
 
     def __init__(
-        self, channel: socket.socket, tracer: Tracer, root_directory: str, program: bytes
+        self,
+        channel: socket.socket,
+        tracer: Tracer,
+        root_directory: str,
+        create_filter: Callable[[bool], bytes],
     ) -> None:
-        """`root_directory` is that of the sandbox, and `program` its filter for a restore."""
+        """`root_directory` is that of the sandbox. `create_filter` gets `is_restored`."""
         self._channel, self._tracer = channel, tracer
-        self._root_directory, self._program = os.fsencode(root_directory), program
+        self._root_directory, self._create_filter = os.fsencode(root_directory), create_filter
 
     def create_seed(self, index: int, pid: int, stack_limits: tuple[int, int]) -> Seed | None:
         descriptor = open_process_descriptor(os.getpid())
@@ -51,6 +56,10 @@ class Seeds:
     def release_memory(self, index: int) -> None:
         self._call_pool(ReleaseRetainer(index), [])
 
+    def send_file_digests(self, digests: dict[tuple[int, ...], bytes]) -> None:
+        with contextlib.suppress(ConnectionError):
+            send_message(self._channel, KeepDigests(digests))
+
     def _call_pool(
         self, request: CreateSeed | ReleaseRetainer, descriptors: list[int]
     ) -> list[RetainedMapping] | None:
@@ -68,6 +77,7 @@ class Seeds:
         batch.add_call(Call.CHDIR, b"/")
         for call in confinement.list_confining_calls(is_restoring=True):
             batch.add_call(*call)
-        header = seccomp.encode_header(self._program, batch.add_data(self._program))
+        program = self._create_filter(True)
+        header = seccomp.encode_header(program, batch.add_data(program))
         batch.add_call(*seccomp.INSTALL_CALL, header)
         return batch

@@ -1,5 +1,6 @@
 """The settings of one sandbox, and the directories that it mounts."""
 
+import functools
 import importlib.util
 import os
 import sys
@@ -8,6 +9,8 @@ from pathlib import Path
 import msgspec
 
 RUNTIME_DIRECTORY = "/run/tideover"
+# Why a rank has exited with an error, as text.
+FAILURE_PATH = RUNTIME_DIRECTORY + "/failure-{rank}"
 SAVED_DIRECTORIES = ("/dev/shm", RUNTIME_DIRECTORY)
 # The sandbox mounts its own file systems on these.
 SPECIAL_DIRECTORIES = ("/dev", "/proc", RUNTIME_DIRECTORY)
@@ -41,6 +44,7 @@ class SandboxSettings(msgspec.Struct, frozen=True, kw_only=True):
     monotonic_raw_ns: int = 0
 
 
+@functools.cache
 def list_read_only_directories() -> tuple[str, ...]:
     """Return the mount points: the system's directories, Python's prefixes and the runtime."""
     paths = [*_SYSTEM_DIRECTORIES, sys.prefix, sys.base_prefix, str(Path(__file__).parents[1])]
@@ -58,4 +62,4 @@ def list_read_only_directories() -> tuple[str, ...]:
 
 def is_below_any(path: str, directories: "set[str] | tuple[str, ...]") -> bool:
     """Return whether `path` is one of `directories`, or lies in one."""
-    return any(Path(path).is_relative_to(directory) for directory in directories)
+    return any(f"{path}/".startswith(f"{item.rstrip(os.sep)}/") for item in directories)

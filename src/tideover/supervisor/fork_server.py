@@ -29,6 +29,7 @@ from tideover.sandbox.sandbox import (
 )
 from tideover.supervisor import fork_messages as messages
 from tideover.supervisor.startup import run_group
+from tideover.supervisor.warm_up import fill_caches
 from tideover.support.channel import create_socket_pair, receive_message, send_message
 from tideover.support.libc import open_process_descriptor
 from tideover.tracing.tracer import Exited, Tracer
@@ -73,10 +74,12 @@ class ForkServer:
         read_engine_image()
         read_library_code()
         gc.freeze()
+        cache_steps = fill_caches()
         while True:
             ready = self._selector.select(0)
-            if not ready and not any(
-                item.retainers.continue_survey() for item in self._instances.values()
+            pools = (instance.retainers for instance in self._instances.values())
+            if not (
+                ready or any(pool.continue_survey() for pool in pools) or next(cache_steps, False)
             ):
                 ready = self._selector.select()
             for key, _ in ready[:1]:  # A handler may unregister another one that is ready.
@@ -117,7 +120,7 @@ class ForkServer:
             user_namespace = self._factory.user_namespace
             descriptors = (channel.fileno(), retainer_channel.fileno(), user_namespace)
             confinement.close_other_descriptors(item for item in descriptors if item is not None)
-            run_group(channel, RetainerAccess(retainer_channel, user_namespace))
+            run_group(channel, RetainerAccess(retainer_channel, self._factory))
         except BaseException:
             traceback.print_exc()
         finally:

@@ -74,6 +74,7 @@ class RankTrees:
             first_rank=settings.first_rank,
             permits_connection_reset=settings.may_reset_connections,
             retained_memory=sandbox.seeds,
+            file_digests=sandbox.file_digests,
         )
 
     @property
@@ -115,6 +116,7 @@ class RankTrees:
             return
         with reader.open_sections(request_pages) as sections:
             self.root_pids[:] = restore_trees(self._context, reader.get_section("image"), sections)
+        self._sandbox.share_file_digests()
         self._mpi.restore(reader.get_section("mpi"))
         self.is_frozen = True
         self.binding.suspend()
@@ -141,6 +143,7 @@ class RankTrees:
         if reason := self._mpi.get_status().reason:
             raise RetryError(reason)
         capture = inspect_trees(self._context, processes)
+        self._sandbox.share_file_digests()
         capture.flush_mappings()
         return capture
 

@@ -15,11 +15,11 @@ import msgspec
 
 from tideover.errors import ProgramError
 from tideover.image.sections import PageRequest
-from tideover.job.records import FAILURE_PATH
 from tideover.mpi.service import MpiService
 from tideover.mpi.settings import MpiSettings
 from tideover.protocol.steps import Stage, get_stage, get_step
 from tideover.sandbox.sandbox import Sandbox
+from tideover.sandbox.settings import FAILURE_PATH
 from tideover.supervisor import messages
 from tideover.supervisor.blocked_calls import BlockedCalls
 from tideover.supervisor.cut import GroupCut
