@@ -129,7 +129,7 @@ class Supervisor:
             [],
             permits_connection_reset=plan.permits_connection_reset,
             has_file_server=plan.has_file_server,
-            retained_memory=sandbox.seeds,
+            retained_memory=sandbox.retainers,
         )
 
     def run_ranks(self, checkpoint):

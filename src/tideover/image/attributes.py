@@ -9,8 +9,6 @@ from tideover.image.records import Attributes
 from tideover.image.state import InspectedProcess, Inspection, Restoration
 from tideover.support import procfs
 from tideover.support.libc import Call
-from tideover.tracing.batch import CallBatch
-from tideover.tracing.queries import BARRIER_REGISTRATIONS
 from tideover.tracing.stopped import StoppedProcess
 
 _PR_SET_DUMPABLE, _PR_SET_CHILD_SUBREAPER, _PR_SET_THP_DISABLE = 4, 36, 41
@@ -34,19 +32,6 @@ def save_attributes(inspected: InspectedProcess, inspection: Inspection) -> Attr
 
 def _read_oom_adjustment(pid: int) -> int:
     return int(procfs.read_file(f"/proc/{pid}/oom_score_adj"))
-
-
-def reset_memory_attributes(process: StoppedProcess, attributes: Attributes) -> bool:
-    """Undo what an earlier process has set in the address space. Return False if some remains."""
-    batch = CallBatch()
-    batch.add_call(Call.MUNLOCKALL)
-    barrier_indices = [
-        batch.add_call(Call.MEMBARRIER, command)
-        for command, registration in BARRIER_REGISTRATIONS.items()
-        if registration not in attributes.barrier_commands
-    ]
-    process.leader.run_batch(batch, check=False)
-    return all(batch.results[index] for index in barrier_indices)
 
 
 def restore_attributes(

@@ -13,14 +13,27 @@ SUPERVISOR_PID = 1
 
 
 class RetainedMapping(NamedTuple):
-    """From `digests_address`, unless that is 0, each page has its digest, or zeros if unknown."""
+    """From `digests_address`, 0 for the vDSO, each page has its digest, or zeros if unknown."""
 
     mapping: Mapping
     digests_address: int
 
 
-class Seed(NamedTuple):
-    """A confined process, whose memory an earlier sandbox's process may have left in any state.
+class RootRequest(NamedTuple):
+    """The first process of a rank, and what the address space of that rank must allow.
+
+    `stack_limit` is the soft RLIMIT_STACK of the exec that has laid the address space out.
+    `barrier_commands` has all registrations with membarrier(2) that it may have.
+    """
+
+    rank_index: int
+    pid: int
+    stack_limit: int
+    barrier_commands: list[int]
+
+
+class RetainedRoot(NamedTuple):
+    """A confined session leader, whose memory an earlier process may have left in any state.
 
     `mappings` are then the vDSO and those that can be kept. Otherwise there are none.
     """
@@ -32,8 +45,11 @@ class Seed(NamedTuple):
 class RetainedMemory(Protocol):
     """An address space for each rank's `index`, which outlasts the sandbox."""
 
-    def create_seed(self, index: int, pid: int, stack_limits: tuple[int, int]) -> Seed | None:
-        """Return a process in that address space, or None. `pid` is the sandbox's next pid."""
+    def create_roots(self, requests: list[RootRequest]) -> list[RetainedRoot]:
+        """Return all or none of these children of the supervisor. Call before any other exists.
+
+        This releases the memory of the other ranks.
+        """
 
     def release_memory(self, index: int) -> None:
         """Let the address space end with its last process in the sandbox."""

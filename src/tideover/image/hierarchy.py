@@ -12,10 +12,10 @@ from collections.abc import Iterator, Mapping, Sequence
 
 from tideover.errors import RetryError
 from tideover.image.attributes import get_stack_limits
-from tideover.image.context import SUPERVISOR_PID, ImageContext
+from tideover.image.context import SUPERVISOR_PID, ImageContext, RootRequest
 from tideover.image.errors import RestoreError, refuse_object
 from tideover.image.records import Process
-from tideover.image.retention import create_seed, find_retained_path
+from tideover.image.retention import find_retained_path
 from tideover.image.state import InspectedProcess, Restoration
 from tideover.support import procfs
 from tideover.support.libc import Call, call_kernel
@@ -121,17 +121,17 @@ def find_executable() -> bytes:
 def restore_hierarchy(restoration: Restoration) -> dict[int, StoppedProcess]:
     """Create all processes, threads and zombies, and return the processes that are alive."""
     builder = _HierarchyBuilder(restoration)
+    builder.create_retained_roots()
     builder.create_trees()
     builder.join_groups()
     builder.end_processes()
-    builder.arrange_releases()
     return builder.created
 
 
 class _HierarchyBuilder(_Relations):
     """Temporary processes replace the reaped parents, session leaders and group leaders.
 
-    One process of each rank gets the retained address space. A seed has it first, and it passes
+    One process of each rank gets the retained address space. The root has it first, and it passes
     down through `CLONE_VM`. Every other process that this gives it to calls exec.
     """
 
@@ -140,16 +140,40 @@ class _HierarchyBuilder(_Relations):
         self.created: dict[int, StoppedProcess] = {}
         self._restoration, self._context = restoration, restoration.context
         self._sharing_pids: set[int] = set()  # These have, or are to get, a retained address space.
-        self._retaining_pids: dict[int, int] = {}  # These keep it, by the index of their rank.
         self._temporary_parents: dict[int, StoppedThread | None] = {}
         self._unused_pids = _iterate_unused_pids(processes)
+
+    def create_retained_roots(self) -> None:
+        if (memory := self._context.retained_memory) is None:
+            return
+        requests, paths, tracer = [], [], self._context.tracer
+        for index, pid in enumerate(self._restoration.image.root_pids):
+            root = self.processes[pid] if pid else None
+            if root and root.session_id == pid and self.find_inherited_session(root) is None:
+                path = find_retained_path(root, self.children)
+                if state := path[-1].state:
+                    limit, commands = (
+                        get_stack_limits(state.attributes)[0],
+                        state.attributes.barrier_commands,
+                    )
+                    requests.append(RootRequest(index, root.pid, limit, commands))
+                    paths.append(path)
+        roots = memory.create_roots(requests)
+        for (process, mappings), request, path in zip(roots, requests, paths, strict=False):
+            self.created[process.pid] = process
+            self._sharing_pids.update(item.pid for item in path)
+            self._restoration.retained_mappings[path[-1].pid] = mappings
+            tracer.watch_child(process.pid)
+            # No mapping may outlast its process, since it can hold a lock or unwritten data.
+            release = functools.partial(memory.release_memory, request.rank_index)
+            tracer.call_before_exit(path[-1].pid, release)
 
     def create_trees(self) -> None:
         pending = list(self.children[SUPERVISOR_PID])
         for process in pending:
             session = self.find_inherited_session(process)
             if session is None:
-                self._create_tree(process, self._create_seed(process))
+                self._create_tree(process, None)
                 continue
             if session not in self.processes and session not in self.created:
                 self._create_temporary(session, None).leader.run_system_call(Call.SETSID)
@@ -182,39 +206,6 @@ class _HierarchyBuilder(_Relations):
             if process.state is None:
                 self.created.pop(process.pid).terminate(process.wait_status)
 
-    def arrange_releases(self) -> None:
-        """Let no mapping outlast its process, since it can hold a lock or unwritten data."""
-        if (memory := self._context.retained_memory) is None:
-            return
-        for index in range(len(self._restoration.image.root_pids)):
-            release = functools.partial(memory.release_memory, index)
-            if index in self._retaining_pids:
-                self._context.tracer.call_before_exit(self._retaining_pids[index], release)
-            else:
-                release()
-
-    def _create_seed(self, root: Process) -> StoppedThread | None:
-        """Return a temporary parent for `root`, if its tree gets a retained address space."""
-        root_pids = self._restoration.image.root_pids
-        if root.pid not in root_pids:
-            return None
-        index, path = root_pids.index(root.pid), find_retained_path(root, self.children)
-        seed = create_seed(self._restoration, index, path[-1], self._reserve_unused_pid)
-        if seed is None:
-            return None
-        pid = seed.process.pid
-        self.created[pid], self._temporary_parents[pid] = seed.process, None
-        self._sharing_pids |= {pid, *(process.pid for process in path)}
-        self._restoration.retained_mappings[path[-1].pid] = seed.mappings
-        self._retaining_pids[index] = path[-1].pid
-        self._context.tracer.watch_child(root.pid)
-        return seed.process.leader
-
-    def _reserve_unused_pid(self) -> int:
-        """Return the pid that the next process gets."""
-        write_last_pid((pid := next(self._unused_pids)) - 1)
-        return pid
-
     def _create_tree(self, process: Process, parent: StoppedThread | None) -> None:
         stack_limits = get_stack_limits(process.state.attributes) if process.state else None
         created = self._create_process(process.pid, parent, stack_limits)
@@ -227,11 +218,14 @@ class _HierarchyBuilder(_Relations):
                 later_children.append(child)
             else:
                 self._create_tree(child, created.threads[child.parent_tid])
-        if process.session_id == process.pid:
+        if process.session_id == process.pid != os.getsid(process.pid):
             created.leader.run_system_call(Call.SETSID)
         for child in later_children:
             self._create_tree(child, created.threads[child.parent_tid])
-        if process.pid in self._sharing_pids and process.pid not in self._retaining_pids.values():
+        if (
+            process.pid in self._sharing_pids
+            and process.pid not in self._restoration.retained_mappings
+        ):
             self._sharing_pids.remove(process.pid)
             created.execute(find_executable())
 
@@ -249,7 +243,9 @@ class _HierarchyBuilder(_Relations):
 
         write_last_pid(pid - 1)
         is_shared = parent is not None and parent.process.pid in self._sharing_pids
-        if parent is None:
+        if pid in self.created:  # A retained root.
+            process = self.created[pid]
+        elif parent is None:
             process = self._context.tracer.create_stopped_process(
                 find_executable(), prepare_process
             )

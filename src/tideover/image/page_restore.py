@@ -113,9 +113,8 @@ class _ProcessWriter:
                 raise CorruptDataError(f"process {self._space.process.pid} has two page sections")
             end = run.offset + run.page_count * PAGE_SIZE
             low, high = (min(max(bound, run.offset), end) for bound in kept[:2])
-            content = kept.locate_digest(low) or restore_job.UNKNOWN_CONTENT
             self._add_run(area, run, (run.offset, low), None)
-            self._add_run(area, run, (low, high), content)
+            self._add_run(area, run, (low, high), kept.locate_digest(low))
             self._add_run(area, run, (high, end), None)
             self.page_count += run.page_count
 

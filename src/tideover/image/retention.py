@@ -1,13 +1,11 @@
 """Chooses the process that gets a rank's retained address space, and the ranges that it keeps."""
 
 import mmap
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from tideover.image.attributes import get_stack_limits, reset_memory_attributes
-from tideover.image.context import RetainedMapping, Seed
+from tideover.image.context import RetainedMapping
 from tideover.image.records import MemoryArea, Process
-from tideover.image.state import Restoration
 from tideover.paging.kernel.hashing import DIGEST_BYTES, PAGE_BYTES
 from tideover.support import procfs
 from tideover.support.address_space import RUNTIME_ADDRESSES
@@ -20,16 +18,15 @@ _KERNEL_NAMES = (b"", b"[heap]", b"[stack]")
 
 
 class KeptRange(NamedTuple):
-    """`digests_address` is that of the first page's digest, or 0."""
+    """`digests_address` is that of the first page's digest."""
 
     start: int
     end: int
     digests_address: int
 
     def locate_digest(self, address: int) -> int:
-        """Return the address of the digest of the page at `address`, or 0."""
-        offset = (address - self.start) // PAGE_BYTES * DIGEST_BYTES
-        return self.digests_address and self.digests_address + offset
+        """Return the address of the digest of the page at `address`."""
+        return self.digests_address + (address - self.start) // PAGE_BYTES * DIGEST_BYTES
 
 
 def find_retained_path(root: Process, children: Mapping[int, list[Process]]) -> list[Process]:
@@ -49,31 +46,6 @@ def _count_pages(process: Process) -> int:
     return sum(run.page_count for area in areas for run in area.pages)
 
 
-def create_seed(
-    restoration: Restoration, index: int, process: Process, reserve_pid: Callable[[], int]
-) -> Seed | None:
-    """Return a process in an address space of rank `index` that `process` can take over."""
-    memory, state = restoration.context.retained_memory, process.state
-    if memory is None or state is None:
-        return None
-    limits = get_stack_limits(state.attributes)
-    for _ in range(2):  # The second address space is a new one.
-        if seed := memory.create_seed(index, reserve_pid(), limits):
-            if reset_memory_attributes(seed.process, state.attributes):
-                return seed
-            restoration.context.tracer.kill_process(seed.process)
-            memory.release_memory(index)
-    return None
-
-
-def is_keepable(mapping: procfs.Mapping) -> bool:
-    """Return whether an area can keep pages of `mapping`, which has its flags."""
-    is_private_data = mapping.permissions == "rw-p" and not mapping.inode
-    return (
-        is_private_data and mapping.anonymous_bytes > 0 and mapping.start not in RUNTIME_ADDRESSES
-    )
-
-
 def select_kept_ranges(
     areas: Sequence[MemoryArea], mappings: Sequence[RetainedMapping]
 ) -> dict[int, KeptRange]:
@@ -81,7 +53,7 @@ def select_kept_ranges(
 
     Both are in address order. Parts of two mappings would not become one mapping.
     """
-    candidates = [item for item in mappings if is_keepable(item.mapping)]
+    candidates = [item for item in mappings if item.digests_address]
     kept_ranges, first_index = {}, 0
     for area in filter(_can_keep_pages, areas if candidates else ()):
         while first_index < len(candidates) and candidates[first_index].mapping.end <= area.start:

@@ -42,7 +42,7 @@ class InspectedProcess:
 
 @dataclass
 class Restoration:
-    """`retained_mappings` are those of each process, by its pid, that has come from a `Seed`."""
+    """`retained_mappings` has those of a `RetainedRoot`, by the pid that takes them over."""
 
     context: ImageContext
     image: Image

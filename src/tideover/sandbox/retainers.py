@@ -2,49 +2,50 @@
 
 A *retainer* is a stopped process outside of the sandbox that shares the address space of one
 restored process. It runs only the system calls that the fork server injects, and has the
-capabilities to enter the next sandbox. There it clones a *seed*, which that sandbox's supervisor
-traces, confines, and clones the restored process from. So only memory survives a load.
+capabilities to enter the next sandbox. There it clones a temporary process, which clones the rank's
+first process and ends, so that the supervisor becomes the parent. Only memory thus survives a load.
 See journal/restore-in-place.md.
 """
 
 import contextlib
+import itertools
 import os
 import resource
 import signal
 import socket
-from collections.abc import Iterator
-from dataclasses import dataclass, field
+import struct
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
 
 import msgspec
 
 from tideover.errors import RetryError
-from tideover.image.context import RetainedMapping
+from tideover.image.context import RetainedMapping, RootRequest
 from tideover.image.hierarchy import find_executable
 from tideover.sandbox import confinement, namespaces, seccomp, survey
 from tideover.support import procfs
 from tideover.support.channel import receive_message, send_message
 from tideover.support.libc import Call, call_kernel
 from tideover.tracing.batch import END_CALL, CallBatch
-from tideover.tracing.stopped import StoppedProcess
+from tideover.tracing.stopped import StoppedProcess, run_batches
 from tideover.tracing.tracer import Tracer
 
 RETAINER_NAME = "tideover-retain"
 _CLONE_VM, _CLONE_PARENT, _PR_SET_NAME = 0x100, 0x8000, 15
+_CLONE_ARGUMENTS = struct.Struct("Q24xQ24xQQ")  # flags, exit_signal, set_tid and set_tid_size
 
 
-class CreateSeed(msgspec.Struct, frozen=True, array_like=True, tag=True):
-    """Descriptor: the supervisor's pidfd. The seed gets the sandbox's next pid.
+class CreateRoots(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """Descriptor: the supervisor's pidfd. The reply has the `mappings` of each `RetainedRoot`.
 
-    `stack_limit` is the soft RLIMIT_STACK, for which the address space must have been laid out.
-    The reply has the `mappings` of the `Seed`, or is None if there is none.
+    Each process then waits for `Tracer.attach_process`. After an empty reply none exists.
     """
 
-    index: int
-    stack_limit: int
+    requests: list[RootRequest]
 
 
 class ReleaseRetainer(msgspec.Struct, frozen=True, array_like=True, tag=True):
-    """The reply, None, follows the retainer's exit."""
+    """The reply, which is empty, follows the retainer's exit."""
 
     index: int
 
@@ -55,8 +56,8 @@ class KeepDigests(msgspec.Struct, frozen=True, array_like=True, tag=True):
     file_digests: dict[tuple[int, ...], bytes]
 
 
-_Request = CreateSeed | ReleaseRetainer | KeepDigests
-_decoder: msgspec.msgpack.Decoder[_Request] = msgspec.msgpack.Decoder(_Request)
+Request = CreateRoots | ReleaseRetainer | KeepDigests
+_decoder: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 
 
 class RetainerFactory:
@@ -90,7 +91,7 @@ class RetainerFactory:
                 call_kernel(Call.SETNS, self.user_namespace, 0)
             confinement.keep_capabilities()
             confinement.disable_address_randomization()
-            signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel then reaps each seed.
+            signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel then reaps its children.
             hard_limit = resource.getrlimit(resource.RLIMIT_STACK)[1]
             resource.setrlimit(resource.RLIMIT_STACK, (stack_limit, hard_limit))
             rules: dict[int, seccomp.Rule] = {
@@ -109,11 +110,18 @@ class RetainerFactory:
 
 @dataclass
 class _Retainer:
-    """`mappings` are from the survey, and valid until the next seed."""
+    """`findings` are from the last survey, and valid until the next root is created."""
 
     process: StoppedProcess
     stack_limit: int
-    mappings: list[RetainedMapping] = field(default_factory=list)
+    findings: survey.Findings | None
+
+    def is_usable(self, request: RootRequest) -> bool:
+        return (
+            self.findings is not None
+            and self.stack_limit == request.stack_limit
+            and self.findings.barrier_commands <= {*request.barrier_commands}
+        )
 
 
 class RetainerPool:
@@ -126,16 +134,17 @@ class RetainerPool:
 
     def start_survey(self) -> None:
         """Call when a sandbox has ended. The next one keeps only what this finds."""
-        for index, retainer in list(self._retainers.items()):
-            mappings = None
-            with contextlib.suppress(OSError, RetryError):
-                if self._tracer.is_stopped(retainer.process):
-                    mappings = survey.prepare_survey(retainer.process)
-            retainer.mappings = mappings or []
-            if mappings is None:
-                self._release(index)
-        retainers = self._retainers.values()
-        self._slices = survey.hash_slices([(item.process, item.mappings) for item in retainers])
+        retainers = [
+            item for item in self._retainers.values() if self._tracer.is_stopped(item.process)
+        ]
+        try:
+            findings = survey.inspect_retainers([retainer.process for retainer in retainers])
+        except (OSError, RetryError):  # The former rank may have damaged its address space.
+            self.close()
+            return
+        for retainer in retainers:
+            retainer.findings = findings.get(retainer.process)
+        self._slices = survey.hash_slices(findings)
 
     def continue_survey(self) -> bool:
         """Hash a slice of the memory, unless all is hashed or a supervisor has made a request."""
@@ -149,17 +158,17 @@ class RetainerPool:
         """Answer one request of a supervisor. Raise `EOFError` if it has ended."""
         request, descriptors = receive_message(channel, _decoder)
         self._slices = iter(())
-        try:
-            if isinstance(request, KeepDigests):
-                self._factory.file_digests |= request.file_digests
-            elif isinstance(request, ReleaseRetainer):
-                self._release(request.index)
-                send_message(channel, None)
-            else:
-                send_message(channel, self._create_seed(request, descriptors[0]))
-        finally:
-            for descriptor in descriptors:
-                os.close(descriptor)
+        if isinstance(request, KeepDigests):
+            self._factory.file_digests |= request.file_digests
+        elif isinstance(request, ReleaseRetainer):
+            self._release([request.index])
+            send_message(channel, [])
+        else:
+            try:
+                mappings = self._create_roots(request.requests, descriptors[0])
+            finally:
+                os.close(descriptors[0])
+            send_message(channel, mappings)
 
     def close(self) -> None:
         """Kill all retainers, without waiting for the release of their memory."""
@@ -169,38 +178,72 @@ class RetainerPool:
             if self._tracer.is_stopped(process):
                 os.kill(process.pid, signal.SIGKILL)
 
-    def _release(self, index: int) -> None:
-        retainer = self._retainers.pop(index, None)
-        if retainer is not None and self._tracer.is_stopped(retainer.process):
-            self._tracer.kill_process(retainer.process)
+    def _release(self, indices: Iterable[int]) -> None:
+        processes = [
+            self._retainers.pop(index).process for index in self._retainers.keys() & indices
+        ]
+        self._tracer.kill_processes(list(filter(self._tracer.is_stopped, processes)))
 
-    def _create_seed(
-        self, request: CreateSeed, supervisor_descriptor: int
-    ) -> list[RetainedMapping] | None:
-        retainer = self._retainers.get(request.index)
+    def _create_roots(
+        self, requests: list[RootRequest], supervisor_descriptor: int
+    ) -> list[list[RetainedMapping]]:
+        usable_indices = {
+            request.rank_index
+            for request in requests
+            if (retainer := self._retainers.get(request.rank_index))
+            and retainer.is_usable(request)
+            and self._tracer.is_stopped(retainer.process)
+        }
+        self._release(self._retainers.keys() - usable_indices)
+        mappings, children = [], list[StoppedProcess]()
         try:
-            if (
-                retainer is None
-                or retainer.stack_limit != request.stack_limit
-                or not self._tracer.is_stopped(retainer.process)
-            ):
-                self._release(request.index)
-                process = self._factory.create_retainer(request.stack_limit)
-                retainer = self._retainers[request.index] = _Retainer(process, request.stack_limit)
-            _enter_namespaces(retainer.process, supervisor_descriptor)
-            self._tracer.detach_process(
-                retainer.process.leader.clone_process(_CLONE_VM | signal.SIGCHLD)
-            )
-        except (OSError, RetryError):  # The former rank may have damaged the address space.
-            self._release(request.index)
-            return None
-        mappings, retainer.mappings = retainer.mappings, []
+            for index, _, limit, _ in requests:
+                if index not in usable_indices:
+                    self._retainers[index] = _Retainer(
+                        self._factory.create_retainer(limit), limit, None
+                    )
+                findings, self._retainers[index].findings = self._retainers[index].findings, None
+                mappings.append(findings.mappings if findings else [])
+            processes = [self._retainers[request.rank_index].process for request in requests]
+            pids = [request.pid for request in requests]
+            unused_pids = itertools.filterfalse({*pids}.__contains__, itertools.count(2))
+            _enter_namespaces(processes, supervisor_descriptor)
+            _clone_processes(processes, unused_pids, children)
+            _clone_processes(children.copy(), pids, children)
+            self._tracer.kill_processes(children[: len(pids)])
+            for root in children[len(pids) :]:
+                self._tracer.detach_process(root)
+        except (OSError, RetryError):
+            self._tracer.kill_processes(list(filter(self._tracer.is_stopped, children)))
+            self._release(self._retainers)
+            return []
         return mappings
 
 
-def _enter_namespaces(retainer: StoppedProcess, supervisor_descriptor: int) -> None:
+def _enter_namespaces(retainers: list[StoppedProcess], supervisor_descriptor: int) -> None:
     pid = int(procfs.read_descriptor_info(os.getpid(), supervisor_descriptor)["Pid"])
     batch = CallBatch()
     survey.add_namespace_calls(batch, pid, namespaces.CLONE_NEWPID | namespaces.CLONE_NEWTIME)
-    retainer.leader.run_batch(batch)
+    run_batches((retainer.leader, batch.copy()) for retainer in retainers)
     call_kernel(Call.PIDFD_SEND_SIGNAL, supervisor_descriptor, 0, None, 0)  # `pid` was not reused.
+
+
+def _clone_processes(
+    parents: list[StoppedProcess], pids: Iterable[int], children: list[StoppedProcess]
+) -> None:
+    """Append a child of each parent, which shares its memory and has the sandbox's next of `pids`.
+
+    After an `OSError`, `children` has those that exist.
+    """
+    batches = []
+    for parent, pid in zip(parents, pids, strict=False):
+        batch = CallBatch()
+        pid_address = batch.add_data(struct.pack("i", pid))
+        arguments = _CLONE_ARGUMENTS.pack(_CLONE_VM, signal.SIGCHLD, pid_address, 1)
+        batch.add_call(Call.CLONE3, arguments, len(arguments))
+        batches.append((parent.leader, batch))
+    try:
+        run_batches(batches)
+    finally:
+        for thread, _ in batches:
+            children += map(thread.wait_for_child, procfs.list_children(thread.tid))

@@ -23,8 +23,8 @@ from typing import NamedTuple, NoReturn
 from tideover.errors import ConfigurationError, ProgramError
 from tideover.filesystem.device import FuseDescriptors
 from tideover.sandbox import allowlist, confinement, isolation, mounts, namespaces
+from tideover.sandbox.retainer_client import RetainerClient
 from tideover.sandbox.retainers import RetainerFactory
-from tideover.sandbox.seeds import Seeds
 from tideover.sandbox.settings import SAVED_DIRECTORIES, SandboxSettings, is_below_any
 from tideover.support.libc import Call, call_kernel, open_signal_descriptor
 from tideover.tracing.arch import Registers
@@ -54,7 +54,7 @@ class Sandbox:
     Attributes:
         saved_directories: The private tmpfs mounts, which belong to an image.
         file_digests: For `ImageContext`, with those of the node's earlier sandboxes.
-        seeds: Creates processes in retained address spaces, if the sandbox has retainers.
+        retainers: Creates processes in retained address spaces, if the sandbox has retainers.
     """
 
     def __init__(self, retainers: RetainerAccess | None = None, root_directory: str = "/") -> None:
@@ -64,17 +64,19 @@ class Sandbox:
         self._create_filter = functools.cache(
             functools.partial(allowlist.create_filter, clock_cookie=self.tracer.clock_cookie)
         )
-        self.seeds = None
+        self.retainers = None
         if retainers is not None:
-            self.seeds = Seeds(retainers.channel, self.tracer, root_directory, self._create_filter)
+            self.retainers = RetainerClient(
+                retainers.channel, self.tracer, root_directory, self._create_filter
+            )
         self.file_digests = retainers.factory.file_digests if retainers else {}
         self._shared_digest_count = len(self.file_digests)
 
     def share_file_digests(self) -> None:
         """Give the new `file_digests` to the node's later sandboxes."""
-        if self.seeds and len(self.file_digests) != self._shared_digest_count:
+        if self.retainers and len(self.file_digests) != self._shared_digest_count:
             self._shared_digest_count = len(self.file_digests)
-            self.seeds.send_file_digests(self.file_digests)
+            self.retainers.send_file_digests(self.file_digests)
 
     def start_process(
         self,

@@ -73,7 +73,7 @@ class RankTrees:
             root_pids=self.root_pids,
             first_rank=settings.first_rank,
             permits_connection_reset=settings.may_reset_connections,
-            retained_memory=sandbox.seeds,
+            retained_memory=sandbox.retainers,
             file_digests=sandbox.file_digests,
         )
 

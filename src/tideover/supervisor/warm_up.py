@@ -26,7 +26,7 @@ def fill_caches() -> Iterator[bool]:
         yield True
 
 
-def _iterate_subclasses(base: type) -> Iterator[Any]:
+def _iterate_subclasses(base: Any) -> Iterator[Any]:
     for subclass in base.__subclasses__():
         if subclass.__module__.startswith("tideover."):
             yield subclass

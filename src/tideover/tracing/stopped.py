@@ -146,7 +146,10 @@ class StoppedThread:
 
     def clone_process(self, flags: int) -> "StoppedProcess":
         """Call clone(2) with `flags`, and return the stopped child."""
-        pid = self.run_system_call(Call.CLONE, flags)
+        return self.wait_for_child(self.run_system_call(Call.CLONE, flags))
+
+    def wait_for_child(self, pid: int) -> "StoppedProcess":
+        """Return the stopped process that an injected call has created."""
         return StoppedProcess(self._trees, [self._wait_for_clone(pid, pid)])
 
     def clone_thread(self) -> "StoppedThread":

@@ -6,7 +6,7 @@ import signal
 import struct
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass
 
 from tideover.errors import ProgramError, RetryError
@@ -161,12 +161,14 @@ class Tracer:
         is_frozen = self._trees.processes.get(process.pid) is process
         return is_frozen and self._confirm_hold(self._tracees[process.pid])
 
-    def kill_process(self, process: StoppedProcess) -> None:
-        """End the single-threaded `process`, without an event."""
-        os.kill(process.pid, signal.SIGKILL)
-        while os.WIFSTOPPED(self._statuses.take_status(process.pid)):
-            pass
-        self._forget_thread(process.pid)
+    def kill_processes(self, processes: Collection[StoppedProcess]) -> None:
+        """End the single-threaded `processes`, without an event."""
+        for process in processes:
+            os.kill(process.pid, signal.SIGKILL)
+        for process in processes:
+            while os.WIFSTOPPED(self._statuses.take_status(process.pid)):
+                pass
+            self._forget_thread(process.pid)
 
     def detach_process(self, process: StoppedProcess) -> None:
         """Leave the single-threaded `process`, whose signals are blocked, to `attach_process`."""

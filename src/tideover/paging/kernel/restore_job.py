@@ -27,7 +27,7 @@ from tideover.paging.slots import DISK_SLOT, MISSING, SLOT_MASK, ZEROS
 from tideover.support.call_numbers import Call
 
 # What a run's pages hold. Any other value is the address of their digests from `survey_pages`.
-ZERO_CONTENT, FILE_CONTENT, UNKNOWN_CONTENT = 0, 1, 2
+ZERO_CONTENT, FILE_CONTENT = 0, 1
 # The descriptors of the process.
 SECTION_DESCRIPTOR, TABLE_DESCRIPTOR, MEMORY_DESCRIPTOR, DISK_DESCRIPTOR = 0, 1, 2, 3
 CLAIMED_PAGE_COUNT = 2048  # By one thread at a time.
@@ -181,7 +181,7 @@ def _has_content(job: RestoreJob, run: Run, page: int, index: int) -> bool:
     if run.content == ZERO_CONTENT or run.content == FILE_CONTENT:
         return run.content == ZERO_CONTENT and index == NO_INDEX
     digest = Digest(run.content + page * DIGEST_BYTES)
-    if run.content == UNKNOWN_CONTENT or not digest.first_word | digest.second_word:
+    if not digest.first_word | digest.second_word:  # The survey has not got so far.
         digest = Digest(allocate_on_stack(DIGEST_BYTES))
         _hash_kept_page(run.address + page * PAGE_BYTES, digest)
     if index == NO_INDEX:

@@ -1,30 +1,26 @@
-"""The supervisor's side of `retainers`: turns a seed into a confined process of the sandbox."""
+"""The supervisor's side of `retainers`: traces and confines the processes that they create."""
 
 import contextlib
-import functools
 import os
-import resource
-import signal
 import socket
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import msgspec
 
-from tideover.image.context import RetainedMapping, Seed
+from tideover.image.context import RetainedMapping, RetainedRoot, RootRequest
 from tideover.sandbox import confinement, namespaces, seccomp
-from tideover.sandbox.retainers import CreateSeed, KeepDigests, ReleaseRetainer
+from tideover.sandbox.retainers import CreateRoots, KeepDigests, ReleaseRetainer, Request
 from tideover.sandbox.survey import add_namespace_calls
 from tideover.support.channel import receive_message, send_message
 from tideover.support.libc import Call, open_process_descriptor
 from tideover.tracing.batch import CallBatch
+from tideover.tracing.stopped import run_batches
 from tideover.tracing.tracer import Tracer
 
-_decoder: msgspec.msgpack.Decoder[list[RetainedMapping] | None] = msgspec.msgpack.Decoder(
-    list[RetainedMapping] | None
-)
+_decoder = msgspec.msgpack.Decoder(list[list[RetainedMapping]])
 
 
-class Seeds:
+class RetainerClient:
     """Implements `RetainedMemory` with the `RetainerPool` that serves `channel`."""
 
     def __init__(
@@ -38,43 +34,44 @@ class Seeds:
         self._channel, self._tracer = channel, tracer
         self._root_directory, self._create_filter = os.fsencode(root_directory), create_filter
 
-    def create_seed(self, index: int, pid: int, stack_limits: tuple[int, int]) -> Seed | None:
+    def create_roots(self, requests: list[RootRequest]) -> list[RetainedRoot]:
         descriptor = open_process_descriptor(os.getpid())
         try:
-            mappings = self._call_pool(CreateSeed(index, stack_limits[0]), [descriptor])
+            self._send_request(CreateRoots(requests), [descriptor])
         finally:
             os.close(descriptor)
-        if mappings is None:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL)  # The retainer may have failed after its clone.
-            return None
-        process = self._tracer.attach_process(pid)
-        resource.prlimit(pid, resource.RLIMIT_STACK, stack_limits)
-        process.leader.run_batch(self._confining_batch.copy())
-        return Seed(process, mappings)
+        batch = self._create_confining_batch()
+        if not (mappings := self._receive_reply()):
+            if any(os.path.exists(f"/proc/{request.pid}") for request in requests):
+                raise ProcessLookupError("a restored process was killed during its creation")
+            return []
+        processes = [self._tracer.attach_process(request.pid) for request in requests]
+        run_batches((process.leader, batch.copy()) for process in processes)
+        return list(map(RetainedRoot, processes, mappings))
 
     def release_memory(self, index: int) -> None:
-        self._call_pool(ReleaseRetainer(index), [])
+        self._send_request(ReleaseRetainer(index))
+        self._receive_reply()
 
     def send_file_digests(self, digests: dict[tuple[int, ...], bytes]) -> None:
+        self._send_request(KeepDigests(digests))
+
+    def _send_request(self, request: Request, descriptors: Sequence[int] = ()) -> None:
         with contextlib.suppress(ConnectionError):
-            send_message(self._channel, KeepDigests(digests))
-
-    def _call_pool(
-        self, request: CreateSeed | ReleaseRetainer, descriptors: list[int]
-    ) -> list[RetainedMapping] | None:
-        try:
             send_message(self._channel, request, descriptors)
-            return receive_message(self._channel, _decoder)[0]
-        except (EOFError, ConnectionError):  # The retainers have ended with the fork server.
-            return None
 
-    @functools.cached_property
-    def _confining_batch(self) -> CallBatch:
+    def _receive_reply(self) -> list[list[RetainedMapping]]:
+        try:
+            return receive_message(self._channel, _decoder)[0]
+        except EOFError:  # The retainers have ended with the fork server.
+            return []
+
+    def _create_confining_batch(self) -> CallBatch:
         batch = CallBatch()
         add_namespace_calls(batch, os.getpid(), namespaces.OTHER_NAMESPACES)
         batch.add_call(Call.CHROOT, self._root_directory)
         batch.add_call(Call.CHDIR, b"/")
+        batch.add_call(Call.SETSID)
         for call in confinement.list_confining_calls(is_restoring=True):
             batch.add_call(*call)
         program = self._create_filter(True)
