@@ -13,10 +13,12 @@ from tideover.native.functions import (
     callback,
     clear_bytes,
     copy_bytes,
+    fence_memory,
     native,
+    stream_line,
 )
 from tideover.native.structures import Int64Array, Structure
-from tideover.paging.kernel.hashing import hash_page
+from tideover.paging.kernel.hashing import LINE_BYTES, hash_page
 from tideover.paging.kernel.store_index import FlagArray
 from tideover.paging.slots import DISK_SLOT, MISSING, PAGE_BYTES, SLOT_MASK, ZEROS
 from tideover.support.call_numbers import Call
@@ -196,6 +198,13 @@ RECEIVED_CORRUPT = 1 << 16
 """The result of `receive_pages` for a wrong digest. A smaller positive one is the disk's error."""
 
 
+@native
+def store_page(target: int, source: int) -> None:
+    """Copy past the caches, which the ranks need."""
+    for offset in range(0, PAGE_BYTES, LINE_BYTES):
+        stream_line(target + offset, source + offset)
+
+
 @callback
 def receive_pages(
     files: Files, descriptor: int, slots: Int64Array, digests: int, count: int, scratch: int
@@ -204,21 +213,27 @@ def receive_pages(
     position = 0
     while position < count:
         slot = slots[position]
-        is_for_disk = slot & DISK_SLOT != 0
-        max_run = SCRATCH_PAGES if is_for_disk else _RECEIVED_RUN_PAGES
-        run = measure_run(slots, position, min(count, position + max_run))
-        offset, size = (slot & SLOT_MASK) * PAGE_BYTES, run * PAGE_BYTES
-        address = scratch if is_for_disk else files.memory_address + offset
-        error = transfer_all(_RECVFROM, descriptor, address, size, _MSG_WAITALL)
+        is_for_disk, run = slot & DISK_SLOT != 0, 1
+        if is_for_disk:
+            run = measure_run(slots, position, min(count, position + SCRATCH_PAGES))
+        else:
+            max_run = min(count - position, _RECEIVED_RUN_PAGES)
+            while run < max_run and not slots[position + run] & DISK_SLOT:
+                run += 1
+        error = transfer_all(_RECVFROM, descriptor, scratch, run * PAGE_BYTES, _MSG_WAITALL)
         if error:
             return error
         for page in range(run):
-            digest = Int64Array(digests + 16 * (position + page))
-            if not has_digest(address + page * PAGE_BYTES, digest):
+            address = scratch + page * PAGE_BYTES
+            if not has_digest(address, Int64Array(digests + 16 * (position + page))):
                 return RECEIVED_CORRUPT
+            if not is_for_disk:
+                store_page(files.memory_address + slots[position + page] * PAGE_BYTES, address)
         if is_for_disk:
-            error = transfer_all(_PWRITE, files.disk_descriptor, address, size, offset)
+            offset = (slot & SLOT_MASK) * PAGE_BYTES
+            error = transfer_all(_PWRITE, files.disk_descriptor, scratch, run * PAGE_BYTES, offset)
             if error:
                 return -error
         position += run
+    fence_memory()
     return 0
