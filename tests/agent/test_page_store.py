@@ -143,6 +143,20 @@ def test_damaged_page_ends_the_bundles_that_share_it_but_no_later_one(tmp_path, 
     asyncio.run(run())
 
 
+def test_shrinking_cache_moves_the_pages_of_an_unfinished_fetch(tmp_path):
+    cache = create_context(tmp_path).cache
+
+    async def run():
+        bundle = await capture_pages(cache, ("a", 0), create_state(1))
+        del cache.bundles[bundle.key]
+        cache.pool.memory_budget_bytes = 0
+        await shrink_cache(cache)
+        assert cache.pool.page_memory_bytes == 0
+        assert await read_pages(cache, bundle) == [create_state(1)]
+
+    asyncio.run(run())
+
+
 def test_truncated_memory_file_ends_the_node(tmp_path):
     cache = create_context(tmp_path).cache
 

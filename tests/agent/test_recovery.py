@@ -40,7 +40,7 @@ def test_reset_by_a_closing_listener_is_reported_as_a_refusal():
     assert asyncio.run(connect_to_closing_listener()) == events.Disconnected("out:1", True)
 
 
-@pytest.mark.parametrize(("budget_piece_count", "piece_count"), [(99, 9), (10, 6.6), (3, 0)])
+@pytest.mark.parametrize(("budget_piece_count", "piece_count"), [(99, 9), (5, 4.8), (0, 0)])
 def test_spare_reserves_the_memory_that_the_budget_allows(
     tmp_path, budget_piece_count, piece_count
 ):

@@ -155,6 +155,12 @@ def test_restored_ranks_are_expected_to_reach_their_former_peak():
     assert estimator.estimate_growth({3: ProcessUsage(10, 0, 10, 0)}, 100) == 290
 
 
+def test_retained_memory_counts_once_towards_a_load_and_the_runtime_does_not():
+    usages = {2: ProcessUsage(30, 0, 30, 0, "runtime"), 3: ProcessUsage(80, 0, 80, 0, "retainer")}
+    assert GrowthEstimator().estimate_growth(usages, 100) == 20
+    assert GrowthEstimator().estimate_growth(usages | {4: ProcessUsage(80, 0, 80, 0)}, 100) == 20
+
+
 def test_peak_of_a_grandchild_is_seen_after_its_memory_is_freed():
     code = "import os, sys; b'x' * (64 << 20); print(os.getpid(), flush=True); sys.stdin.read()"
     command = ["sh", "-c", '"$@"; true', "sh", sys.executable, "-c", code]

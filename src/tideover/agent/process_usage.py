@@ -3,7 +3,7 @@
 import contextlib
 import math
 import os
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from tideover.sandbox.retainers import RETAINER_NAME
 from tideover.support import procfs
@@ -16,34 +16,43 @@ CPU_WINDOW_SECONDS = 10.0
 # It counts as computing for this long afterwards, since it may alternate with waits for a disk.
 CPU_MEMORY_SECONDS = 60.0
 _USER_TIME_FIELD, _SYSTEM_TIME_FIELD = 14, 15
+_RANK_DEPTH = 4  # Below the fork server, the keeper and the supervisor.
 _TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 
 
+Role = Literal["rank", "retainer", "runtime"]
+
+
 class ProcessUsage(NamedTuple):
-    """One process. `peak_bytes` is the kernel's high-water mark of the sum of the other sizes."""
+    """One process. `peak_bytes` is the kernel's high-water mark of the sum of the other sizes.
+
+    A retainer shares the memory of a rank, and keeps it for the next load.
+    """
 
     anonymous_bytes: int
     mapped_bytes: int
     peak_bytes: int
     cpu_seconds: float
+    role: Role = "rank"
 
 
 def read_descendants() -> dict[int, ProcessUsage]:
     """Return the usage of this process's live descendants, by pid."""
-    usages, pids = {}, procfs.list_children(os.getpid())
-    while pids:
-        pid = pids.pop()
+    usages, pending = {}, [(pid, 1) for pid in procfs.list_children(os.getpid())]
+    while pending:
+        pid, depth = pending.pop()
         with contextlib.suppress(OSError, KeyError):  # It has ended, or is a zombie.
-            pids += procfs.list_children(pid)
+            pending += [(child, depth + 1) for child in procfs.list_children(pid)]
             status, fields = procfs.read_status(pid), procfs.read_stat_fields(pid)
-            if status["Name"] == RETAINER_NAME:  # It has the memory of a rank.
-                continue
             anonymous, file, shared, peak = (
                 int(status[name].split()[0]) << 10
                 for name in ("RssAnon", "RssFile", "RssShmem", "VmHWM")
             )
             ticks = int(fields[_USER_TIME_FIELD]) + int(fields[_SYSTEM_TIME_FIELD])
-            usages[pid] = ProcessUsage(anonymous, file + shared, peak, ticks / _TICKS_PER_SECOND)
+            role: Role = "retainer" if status["Name"] == RETAINER_NAME else "runtime"
+            role = "rank" if depth >= _RANK_DEPTH else role
+            seconds = ticks / _TICKS_PER_SECOND
+            usages[pid] = ProcessUsage(anonymous, file + shared, peak, seconds, role)
     return usages
 
 
@@ -74,12 +83,16 @@ class GrowthEstimator:
         growth_bytes = sum(
             max(0, usage.peak_bytes - self._mapped_bytes[pid] - usage.anonymous_bytes)
             for pid, usage in usages.items()
+            if usage.role != "retainer"
         )
         if not restored_bytes:
             self._running_growth_bytes = growth_bytes
             return growth_bytes
         # New processes have no peak yet.
-        current_bytes = sum(usage.anonymous_bytes for usage in usages.values())
+        current_bytes = max(
+            sum(usage.anonymous_bytes for usage in usages.values() if usage.role == role)
+            for role in ("rank", "retainer")
+        )
         return max(growth_bytes, restored_bytes + self._running_growth_bytes - current_bytes)
 
 

@@ -33,6 +33,8 @@ SHORTAGE_SAMPLE_SECONDS = 0.5
 MIN_QUIET_SECONDS = 0.5
 # The cache shrinks only if it exceeds its budget by this share, since the budget fluctuates.
 TOLERATED_EXCESS_SHARE = 0.03
+# What a load takes beside the ranks: the supervisor, the file server and the buffers of transfers.
+SANDBOX_BYTES = 96 << 20
 # A smaller cache, as a share of the node's memory, does not explain a kill.
 MIN_BLAMED_CACHE_SHARE = 0.05
 
@@ -65,7 +67,7 @@ class NodeResources:
         """Sample until cancelled."""
         context, pool = self._context, self._pool
         while True:
-            pool.set_own_bundle_bytes(self._get_own_bundle_bytes() or pool.own_bundle_bytes)
+            pool.set_own_bundle_bytes(context.cache.count_own_bytes() or pool.own_bundle_bytes)
             await run_in_thread(pool.update_budget)
             self._share_cores()
             share = 1 + TOLERATED_EXCESS_SHARE * (not (self._is_budget_fixed or pool.has_refused))
@@ -125,13 +127,6 @@ class NodeResources:
             self._weighted_pids = self._known_pids
             run_in_thread(lower_rank_autogroups, pids, context.settings.machine_rank_count)
 
-    def _get_own_bundle_bytes(self) -> int:
-        cache = self._context.cache
-        return sum(
-            max((item.pages.state_bytes + sum(item.byte_counts) for item in bundles), default=0)
-            for bundles in map(cache.list_complete, cache.local_groups)
-        )
-
     def _measure_budget(self) -> int:
         """The pool calls this in a thread, while it allocates nothing."""
         context, pool = self._context, self._pool
@@ -144,6 +139,7 @@ class NodeResources:
             self._growth.estimate_growth(item, restored_bytes)
             for item in (usages, read_descendants())
         )
+        growth_bytes += int(bool(restored_bytes) * SANDBOX_BYTES * context.settings.memory_share)
         self.activity.add_sample(usages, time.monotonic())
         for pid in usages.keys() - self._known_pids:
             raise_oom_score(pid)

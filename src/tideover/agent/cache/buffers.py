@@ -131,6 +131,11 @@ class BufferPool:
         """Whether a buffer has found no room since the last capture."""
         return bool(self._refused_bytes)
 
+    @property
+    def is_budget_invalid(self) -> bool:
+        """Whether the budget was measured for smaller ranks, if at all."""
+        return self._budget_time == -math.inf
+
     def set_own_bundle_bytes(self, byte_count: int) -> None:
         """Make the next allocation measure the budget, if the ranks have grown by a tenth."""
         if byte_count > 1.1 * self.own_bundle_bytes:
@@ -152,7 +157,7 @@ class BufferPool:
         """Measure the budget, unless an allocation under way would falsify the result. Blocks."""
         with self._budget_lock:
             is_due = time.monotonic() - self._budget_time >= max_age_seconds
-            if is_due and not self._allocation_count:
+            if is_due and (self.is_budget_invalid or not self._allocation_count):
                 self.memory_budget_bytes = self.measure_budget()
                 self._budget_time = time.monotonic()
 

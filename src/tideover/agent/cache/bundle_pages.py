@@ -66,6 +66,7 @@ class BundlePages:
         self.state_bytes = 0
         self.owner_count = 1
         self._index = index
+        index.holders.add(self)
 
     def add_pieces(self, pieces: Iterable[memoryview]) -> None:
         """Refer to the pages of verified pieces. Blocks."""
@@ -98,5 +99,6 @@ class BundlePages:
         """End one owner's use."""
         self.owner_count -= 1
         if not self.owner_count:
+            self._index.holders.remove(self)
             for ids in self.ids:
                 self._index.release(ids)

@@ -9,7 +9,7 @@ from typing import TypeVar
 
 import numpy as np
 
-from tideover.agent.cache.buffers import Buffer, BufferPool, CacheError
+from tideover.agent.cache.buffers import MAX_BUDGET_AGE_SECONDS, Buffer, BufferPool, CacheError
 from tideover.agent.cache.bundle_pages import (
     Batch,
     BundlePages,
@@ -119,6 +119,13 @@ class BundleCache:
             self.transfer_count -= 1
             self.active_at = time.monotonic()
 
+    def count_own_bytes(self) -> int:
+        """Return the size of the local groups' ranks, as far as the held bundles show it."""
+        return sum(
+            max((item.pages.state_bytes + sum(item.byte_counts) for item in bundles), default=0)
+            for bundles in map(self.list_complete, self.local_groups)
+        )
+
     def note_fetch(self, group: int, pages: BundlePages) -> None:
         """Leave the memory to the ranks that a load of the bundle would create."""
         if group in self.local_groups or not self.local_groups:
@@ -127,6 +134,8 @@ class BundleCache:
     async def reserve_slots(self, page_count: int) -> None:
         """Grow the memory file on all cores, until it has `page_count` free slots."""
         store = self.page_store
+        if self.pool.is_budget_invalid:
+            await run_in_thread(self.pool.update_budget, MAX_BUDGET_AGE_SECONDS)
         missing_count = min(page_count, store.memory_room_slots) - store.index.memory.free_count
         starts = range(0, missing_count, GROWTH_PAGES)
         await self.run_evenly(
@@ -137,6 +146,8 @@ class BundleCache:
         """Return room for a capture of at most `page_bound` pages. Acquire its buffers first."""
         store = self.page_store
         store.check_size()
+        if not self.pool.own_bundle_bytes:
+            self.pool.set_own_bundle_bytes(page_bound * PAGE_BYTES)
         if store.index.has_garbage:
             await run_in_thread(store.index.collect_garbage)
         await self.reserve_slots(page_bound)
@@ -280,6 +291,8 @@ class BundleCache:
         if pages.ids:
             self.release_leftover(group)
             self.leftovers[group] = pages, time.monotonic()
+        else:
+            pages.release()
 
     def release_leftover(self, group: int) -> None:
         """Invert `keep_leftover`."""

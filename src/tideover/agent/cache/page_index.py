@@ -76,10 +76,12 @@ class PageIndex:
 
     Attributes:
         loss_count: Rises whenever a page that has references loses its location.
+        holders: The `BundlePages` that have references. Only the event loop uses it.
     """
 
     def __init__(self) -> None:
         self.loss_count = 0
+        self.holders: set[Any] = set()
         self._state = store_index.Index.create()
         self.memory = SlotTier(self._state.memory, 0)
         self.disk = SlotTier(self._state.disk, DISK_SLOT)

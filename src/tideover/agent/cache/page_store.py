@@ -26,6 +26,7 @@ from tideover.agent.cache.page_index import (
     Locations,
     PageIds,
     PageIndex,
+    SlotTier,
     call_native,
     count_slots,
     list_slots,
@@ -107,18 +108,21 @@ class PageStore:
         """Allocate `page_count` slots, or as many as there is room for, first in memory."""
         index, parts = self.index, [np.empty((0, 2), np.uint32)]
         index.collect_garbage()
+        if self._pool.is_budget_invalid:
+            self._pool.update_budget(MAX_BUDGET_AGE_SECONDS)
 
-        def count_missing() -> int:
-            return page_count - sum(map(count_slots, parts))
+        def count_missing(tier: SlotTier) -> int:
+            count = page_count - sum(map(count_slots, parts))
+            return count if tier is index.disk else min(count, max(0, self.memory_room_slots))
 
         tiers = [
             (index.memory, MIN_MEMORY_RUN_PAGES, self.grow_memory),
             (index.disk, MIN_DISK_RUN_PAGES, self._grow_disk),
         ]
         for tier, min_run_pages, grow in tiers[not may_use_memory :]:
-            while missing_count := count_missing():
+            while missing_count := count_missing(tier):
                 parts.append(index.take_extents(tier, missing_count, min_run_pages))
-                if (missing_count := count_missing()) and not grow(missing_count):
+                if (missing_count := count_missing(tier)) and not grow(missing_count):
                     parts.append(index.take_extents(tier, missing_count))
                     break
         return np.concatenate(parts)

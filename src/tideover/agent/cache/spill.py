@@ -1,5 +1,6 @@
 """Moves pages and pieces to disk, so that captures stay in memory and the ranks have their own."""
 
+import asyncio
 import contextlib
 import functools
 import mmap
@@ -7,6 +8,7 @@ import time
 from collections.abc import Callable
 
 from tideover.agent.cache.buffers import Buffer, CacheError, get_capacity
+from tideover.agent.cache.bundle_pages import BundlePages
 from tideover.agent.cache.bundles import Bundle, BundleCache
 from tideover.agent.cache.capacity import (
     count_cached_copies,
@@ -16,14 +18,18 @@ from tideover.agent.cache.capacity import (
 from tideover.agent.cache.page_index import PageIds
 from tideover.agent.cache.page_store import PageStore
 from tideover.agent.context import NodeContext
+from tideover.agent.memory import read_memory
 from tideover.errors import ConfigurationError
 from tideover.paging.slots import PAGE_BYTES
-from tideover.protocol.identifiers import BundleKey
 from tideover.support.alignment import round_up
 from tideover.support.tasks import run_in_thread
 
 LEFTOVER_SECONDS = 30.0
 MOVED_BATCH_PAGES = 16384
+# With this many times its ranks' size available, a load does not wait for a measurement.
+AMPLE_MEMORY_FACTOR = 2
+# A transfer holds the slots that it uses, so a load may have to wait for it.
+MAX_READER_WAIT_SECONDS, READER_POLL_SECONDS = 10.0, 0.05
 
 
 async def spill_bundle(context: NodeContext, bundle: Bundle) -> None:
@@ -60,16 +66,34 @@ async def prepare_capture(cache: BundleCache) -> None:
             await cache.reserve_slots(sum(len(ids) for item in newest for ids in item.pages.ids))
 
 
+async def prepare_load(cache: BundleCache, bundle: Bundle) -> None:
+    """Free the memory that the ranks of `bundle` will take, beyond what they already have."""
+    pool, state_bytes = cache.pool, bundle.pages.state_bytes
+    pool.set_own_bundle_bytes(max(pool.own_bundle_bytes, cache.count_own_bytes(), state_bytes))
+    if read_memory().available_bytes > AMPLE_MEMORY_FACTOR * pool.own_bundle_bytes:
+        return
+    deadline = time.monotonic() + MAX_READER_WAIT_SECONDS
+    while True:
+        await run_in_thread(pool.update_budget)
+        if pool.memory_bytes > pool.memory_budget_bytes:
+            await shrink_cache(cache)
+        is_blocked = cache.page_store.index.count_retired_slots() or cache.transfer_count
+        is_excessive = pool.memory_bytes > pool.memory_budget_bytes
+        if not (is_excessive and is_blocked) or time.monotonic() > deadline:
+            return
+        await asyncio.sleep(READER_POLL_SECONDS)
+
+
 async def shrink_cache(cache: BundleCache) -> None:
     """Return to the memory budget: free unused room, then move replicas, then own bundles."""
     pool, store = cache.pool, cache.page_store
     async with cache.balance_lock:
         await run_in_thread(pool.free_excess_buffers)
         if store.index.memory.slot_count > (slot_count := store.max_memory_slots):
-            await _spill_pages(cache, 0)
             await run_in_thread(store.index.limit_slots, store.index.memory, slot_count)
-            for key in list(cache.bundles):
-                await _move_pages(cache, key, lambda ids: _vacate_slots(store, ids, slot_count))
+            await _spill_pages(cache, 0)
+            for pages in list(store.index.holders):
+                await _move_pages(pages, lambda ids: _vacate_slots(store, ids, slot_count))
             await run_in_thread(store.index.collect_garbage)
             await run_in_thread(store.trim_memory, slot_count)
         for key in sorted(cache.bundles, key=lambda key: key[1] in cache.local_groups):
@@ -109,7 +133,7 @@ async def _spill_pages(cache: BundleCache, room_slots: int) -> None:
         for bundle in bundles:
             if excess_count > 0 and cache.pool.has_disk:
                 spill = functools.partial(spill_batch, is_static_only=is_static_only)
-                await _move_pages(cache, bundle.key, spill)
+                await _move_pages(bundle.pages, spill)
     await run_in_thread(index.collect_garbage)
 
 
@@ -118,14 +142,13 @@ def _vacate_slots(store: PageStore, ids: PageIds, first_slot: int) -> bool:
     return True
 
 
-async def _move_pages(
-    cache: BundleCache, key: BundleKey, move_batch: Callable[[PageIds], bool]
-) -> None:
-    """Call the blocking `move_batch` for a held bundle's pages, until it returns False."""
-    if (bundle := cache.bundles.get(key)) and bundle.entries.done():
-        # After a `CacheError` the pages stay where they are.
-        with cache.unpinning(cache.pin(key)), contextlib.suppress(CacheError):
-            await run_in_thread(all, map(move_batch, bundle.pages.iterate_ids(MOVED_BATCH_PAGES)))
+async def _move_pages(pages: BundlePages, move_batch: Callable[[PageIds], bool]) -> None:
+    """Call the blocking `move_batch` until it returns False, unless `pages` was released."""
+    if pages.owner_count:
+        pages.owner_count += 1
+        with contextlib.suppress(CacheError):  # The pages stay where they are.
+            await run_in_thread(all, map(move_batch, pages.iterate_ids(MOVED_BATCH_PAGES)))
+        pages.release()
 
 
 async def _move_pieces(cache: BundleCache, bundle: Bundle) -> None:

@@ -92,11 +92,9 @@ class Instances:
             return
         self._reserved_bytes = group_bytes
         cache, replica_count = self._context.cache, self._context.settings.parameters.replica_count
-        # The rest of the budget is for the ranks, whose size the node does not know yet.
-        byte_count = min(
-            (replica_count + 1) * group_bytes, cache.pool.page_budget_bytes - group_bytes
-        )
-        self._context.tasks.start(cache.reserve_slots(byte_count // PAGE_BYTES))
+        cache.pool.set_own_bundle_bytes(max(cache.pool.own_bundle_bytes, group_bytes))
+        page_count = (replica_count + 1) * group_bytes // PAGE_BYTES
+        self._context.tasks.start(cache.reserve_slots(page_count))
 
     def set_gate(self, step: int | None) -> None:
         """Let no rank of this node go beyond `step` completed steps."""

@@ -9,6 +9,7 @@ from typing import NoReturn
 import msgspec
 
 from tideover.agent.cache.bundles import Bundle, BundleCache
+from tideover.agent.cache.spill import prepare_load
 from tideover.agent.files.service import FileService
 from tideover.errors import CorruptDataError
 from tideover.supervisor import messages
@@ -51,6 +52,7 @@ class BundleLoad:
     @contextlib.asynccontextmanager
     async def open_pages(self, rank_count: int) -> AsyncIterator[list[int]]:
         """Yield the descriptors of `Start` that describe the bundle, and supply missing pages."""
+        await prepare_load(self._cache, self._bundle)
         agent_end, supervisor_end = create_socket_pair()
         self._channel = AsyncChannel(agent_end, _decoder, self._requests.put_nowait)
         with supervisor_end, contextlib.closing(self._channel):
