@@ -32,8 +32,10 @@ from tideover.transport.engine.messaging import (
     add_socket,
     disconnect_link,
     drop_peer,
+    get_send_link,
     read_backlogs,
 )
+from tideover.transport.engine.operations import get_peer
 from tideover.transport.engine.receive_log import free_log
 from tideover.transport.engine.sockets import (
     CONTROL_KEY,
@@ -162,7 +164,7 @@ def _map_memory(plane: Plane, descriptor: int, address: int, size: int) -> None:
 
 @native
 def _add_doorbell(engine: Engine, peer_rank: int, descriptor: int) -> None:
-    engine.peers[peer_rank].send_link.ring.peer_doorbell = descriptor
+    get_send_link(engine, get_peer(engine, peer_rank)).ring.peer_doorbell = descriptor
     if peer_rank == engine.rank:
         engine.doorbell = descriptor
         watch_descriptor(engine, descriptor, DOORBELL_KEY)

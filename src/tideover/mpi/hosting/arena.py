@@ -17,7 +17,6 @@ from tideover.support.address_space import RUNTIME_ADDRESSES, get_first_runtime_
 from tideover.support.alignment import round_up
 from tideover.support.libc import PAGE_SIZE, Call, call_kernel, create_memory_file
 from tideover.transport.engine import rings, sockets, state
-from tideover.transport.engine.messaging import create_ring
 from tideover.transport.shared_memory import ChannelLayout
 
 Created = TypeVar("Created", bound=Structure)
@@ -129,8 +128,10 @@ class Arena:
         pool.memory = CHANNELS_ADDRESS + layout.get_cells_offset(own)
         pool.cells = state.Cells(heap.allocate_zeros(get_size(state.Cell) * rings.CELL_COUNT))
         pool.multicast_cells = Int32Array(heap.allocate_zeros(4 * rings.CELL_COUNT))
-        for peer in range(settings.local_rank_count):
-            ring = create_ring(engine, settings.first_rank + peer)
+        # The ranks create their links themselves, since that takes quadratic time here.
+        engine.first_local_rank, engine.local_rank_count = settings.first_rank, layout.group_size
+        engine.first_ring, engine.second_ring = (create_structure(state.Ring) for _ in range(2))
+        for peer, ring in enumerate((engine.first_ring, engine.second_ring)):
             layout.locate_ring(ring, CHANNELS_ADDRESS, own, peer)
 
     def encode_attachment(self) -> bytes:

@@ -2,7 +2,7 @@
 
 from tideover.native.functions import native
 from tideover.native.heap import allocate_zeros, free, get_allocation_size
-from tideover.native.structures import Int32Array, get_size
+from tideover.native.structures import Int32Array, Int64Array, get_size
 from tideover.transport.engine.matching import post_receive
 from tideover.transport.engine.operations import (
     activate_peer,
@@ -70,15 +70,19 @@ def add_socket(engine: Engine, peer_rank: int, descriptor: int) -> None:
 
 
 @native
-def create_ring(engine: Engine, peer_rank: int) -> Ring:
-    """Return the ring of a new link, whose addresses the caller sets."""
+def _create_ring_link(engine: Engine, peer: Peer) -> Link:
+    """The addresses of a ring are linear in the index of its peer."""
     link = Link(allocate_zeros(_LINK_SIZE + _RING_SIZE + 4 * SLOT_COUNT))
-    link.peer, link.ring = get_peer(engine, peer_rank), Ring(link + _LINK_SIZE)
+    link.peer, link.ring = peer, Ring(link + _LINK_SIZE)
+    first, second = Int64Array(engine.first_ring), Int64Array(engine.second_ring)
+    for index in range(_RING_SIZE // 8):
+        offset = (peer.rank - engine.first_local_rank) * (second[index] - first[index])
+        Int64Array(link.ring)[index] = first[index] + offset
     link.ring.slot_cells = Int32Array(link.ring + _RING_SIZE)
     link.peer.send_link = link.peer.receive_link = link
     link.descriptor, link.next = -1, engine.ring_links
     engine.ring_links = link
-    return link.ring
+    return link
 
 
 @native
@@ -113,7 +117,11 @@ def drop_peer(engine: Engine, peer: Peer) -> None:
 
 @native
 def get_send_link(engine: Engine, peer: Peer) -> Link:
-    return peer.send_link if peer.send_link else _create_socket_link(engine, peer)
+    if peer.send_link:
+        return peer.send_link
+    if 0 <= peer.rank - engine.first_local_rank < engine.local_rank_count:
+        return _create_ring_link(engine, peer)
+    return _create_socket_link(engine, peer)
 
 
 @native

@@ -327,6 +327,7 @@ class Engine(Structure):
         finished_sends: Complete sends that no collective has started.
         acknowledgements: Sends that matching has created, and that are not yet started.
         has_backlog: A link has one.
+        first_ring: With `second_ring`, the addresses of the rings to the group's first two ranks.
         discards_sends: The rank is a shadow, which has no sockets.
         ready: Collectives whose sends and receives have all completed.
         combining: Collectives that wait for the data plane to combine two blocks.
@@ -343,6 +344,10 @@ class Engine(Structure):
     peers: Peers
     first_peer: Peer
     first_active_peer: Peer
+    first_local_rank: int
+    local_rank_count: int
+    first_ring: Ring
+    second_ring: Ring
     ring_links: Link
     socket_links: Link
     wildcard_receives: Inline[Queue]
