@@ -314,6 +314,8 @@ class Agent:
                 await self._ranks.accept_rank_connection(connection, request)
             case requests.FileRequest():
                 await self._ranks.accept_file_connection(connection, request)
+            case requests.RankPairsRequest():
+                await self._context.network.reply(connection, self._ranks.list_pairs(request.group))
             case requests.ShadowRequest():
                 self._ranks.accept_shadow_connection(connection, request)
             case requests.PiecesRequest():

@@ -74,6 +74,12 @@ class FileRequest(Request, frozen=True):
     target_instance_id: str
 
 
+class RankPairsRequest(Request, frozen=True):
+    """Answered by each rank of the node's instances of `group` with each of its peers."""
+
+    group: int
+
+
 class ShadowRequest(Request, frozen=True):
     """Answered by the log of `rank` since `checkpoint_id`, or with None by the file server's."""
 
@@ -104,6 +110,7 @@ AnyRequest = (
     | LogBatchRequest
     | RankRequest
     | FileRequest
+    | RankPairsRequest
     | ShadowRequest
     | PiecesRequest
 )

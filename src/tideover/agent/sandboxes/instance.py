@@ -116,7 +116,8 @@ class SandboxInstance:
                 self.link_pause.start(instruction)
             case instructions.Freeze() | instructions.EndCut(is_held=False):
                 self.link_pause.end()
-                self.links.reconnect()
+                # The connections that have waited for the new plan are accepted first.
+                asyncio.get_running_loop().call_soon(self.links.reconnect)
                 self.cuts.execute(instruction)
             case instructions.ShadowInstruction():
                 self.shadowing.execute(instruction)
@@ -227,6 +228,7 @@ class SandboxInstance:
             self._ended_incarnation = incarnation
         self._context.cache.cores.set_cpus(self.instance_id, ())
         self.links.detach()
+        self.links.cancel_early_connections()
         self.files.detach()
         self.shadowing.reset()
         self.link_pause.end()
@@ -246,6 +248,7 @@ class SandboxInstance:
             self._load_task.add_done_callback(lambda _: context.cache.unpin(bundle))
         else:
             self._pull = PartialFetch(context, key, source)
+            self.links.connect_early(source)
             self._load_task = context.tasks.start(self._load_from_source(self._pull))
 
     async def _load_from_source(self, pull: PartialFetch) -> None:

@@ -169,6 +169,11 @@ class Instances:
                 await self._changed.wait()
         connection.close()
 
+    def list_pairs(self, group: int) -> list[tuple[int, int]]:
+        """Return the connected ranks of `group` on this node, each with its peer's rank."""
+        instances = (item for item in self.instances.values() if item.group == group)
+        return [pair for instance in instances for pair in instance.links.list_pairs()]
+
     def accept_shadow_connection(self, connection: socket.socket, request: ShadowRequest) -> None:
         """Hand the connection to the log that it asks for."""
         if instance := self.instances.get(request.instance_id):

@@ -5,7 +5,9 @@ peers' connections, and only the loss of a node or of the network does.
 """
 
 import asyncio
+import contextlib
 import fcntl
+import itertools
 import socket
 import struct
 import termios
@@ -13,15 +15,19 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import Protocol
 
+import msgspec
+
 from tideover.agent.context import NodeContext
 from tideover.agent.sandboxes import link_messages as messages
-from tideover.connections.requests import RankRequest
+from tideover.connections.requests import RankPairsRequest, RankRequest
 from tideover.protocol import events
 from tideover.protocol.identifiers import Epoch
-from tideover.protocol.messages import LinkFailure, Plan, Route, Traffic
+from tideover.protocol.messages import LinkFailure, Plan, Route, Source, Traffic
+from tideover.support.tasks import gather_all
 
 # tcpi_bytes_acked and tcpi_bytes_received in `struct tcp_info` of linux/tcp.h.
 _TCP_INFO = struct.Struct("120xQQ")
+_pairs_decoder = msgspec.msgpack.Decoder(list[tuple[int, int]])
 
 
 class LinkedRank(Protocol):
@@ -54,16 +60,20 @@ class RankLinks:
         self._pairs: set[tuple[int, int]] = set()
         self._stale_pairs: set[tuple[int, int]] = set()
         self._route_change_count = 0
+        self._early_task: asyncio.Task[None] | None = None
+        self._is_attached = asyncio.Event()
 
     def attach(self, generation: Epoch, channel_descriptors: list[int]) -> None:
         """Start a generation with no connection."""
         self.detach()
         self.generation = generation
         self._broadcast(messages.Attach(), channel_descriptors)
+        self._is_attached.set()
 
     def detach(self) -> None:
         """Close all connections, and open no more."""
         self.generation = None
+        self._is_attached.clear()
         for connections in self._sockets.values():
             for connection in connections:
                 connection.close()
@@ -96,6 +106,23 @@ class RankLinks:
             rank, peer_rank = self._stale_pairs.pop()
             self.connect(self._ranks[rank % self._group_size], peer_rank)
 
+    def list_pairs(self) -> list[tuple[int, int]]:
+        """Return each rank with each peer to which it has a connection."""
+        return sorted(self._pairs)
+
+    def connect_early(self, source: Source) -> None:
+        """Open the connections that the ranks have on `source`, while they are loaded here.
+
+        The peers' agents hold them back until the plan routes this instance.
+        """
+        self.cancel_early_connections()
+        self._early_task = self._context.tasks.start(self._connect_pairs_early(source))
+
+    def cancel_early_connections(self) -> None:
+        """Close those that the ranks have not received."""
+        if self._early_task is not None:
+            self._early_task.cancel()
+
     def is_expected(self, request: RankRequest) -> bool:
         """Return whether the request fits this instance's generation and routes."""
         route = self._get_route(request.source_rank)
@@ -103,9 +130,12 @@ class RankLinks:
         return is_routed and request.generation == self.generation
 
     def accept(self, connection: socket.socket, request: RankRequest) -> None:
-        """Hand an expected connection to its rank."""
-        rank = self._ranks[request.target_rank % self._group_size]
-        self._hand_over(connection, rank, request.source_rank)
+        """Hand an expected connection to its rank, unless it was cancelled while it waited."""
+        if _has_ended(connection):
+            connection.close()
+        else:
+            rank = self._ranks[request.target_rank % self._group_size]
+            self._hand_over(connection, rank, request.source_rank)
 
     def connect(self, rank: LinkedRank, peer_rank: int) -> None:
         """Open a connection in the background, for as long as the route is current."""
@@ -157,6 +187,28 @@ class RankLinks:
                 connection.close()
             return
 
+    async def _connect_pairs_early(self, source: Source) -> None:
+        request = RankPairsRequest(self._ranks[0].rank // self._group_size)
+        with contextlib.suppress(OSError):
+            network = self._context.network
+            pairs = await network.call(source.node_id, source.address, request, _pairs_decoder)
+            await gather_all(itertools.starmap(self._connect_pair_early, pairs))
+
+    async def _connect_pair_early(self, rank: int, peer_rank: int) -> None:
+        """After a failure, either rank asks for the connection as usual."""
+        if (route := self._get_route(peer_rank)) is None:
+            return
+        generation = self.plan.header.generation
+        request = RankRequest(generation, self._instance_id, rank, route.instance_id, peer_rank)
+        connection = await self._context.network.connect(route.node_id, route.address, request)
+        with contextlib.ExitStack() as cleanup:
+            cleanup.enter_context(connection)
+            await self._is_attached.wait()
+            is_current = self.generation == generation and self._get_route(peer_rank) == route
+            if is_current and not _has_ended(connection):
+                cleanup.pop_all()
+                self._hand_over(connection, self._ranks[rank % self._group_size], peer_rank)
+
     def _hand_over(self, connection: socket.socket, rank: LinkedRank, peer_rank: int) -> None:
         self._sockets[peer_rank // self._group_size].append(connection)
         self._pairs.add((rank.rank, peer_rank))
@@ -177,6 +229,14 @@ class RankLinks:
         self._route_change_count += 1
         for rank in self._ranks:
             rank.send(message, descriptors)
+
+
+def _has_ended(connection: socket.socket) -> bool:
+    """Return whether the peer has closed `connection` without having sent a byte."""
+    try:
+        return not connection.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+    except OSError as error:
+        return not isinstance(error, BlockingIOError)
 
 
 def _count_bytes(connection: socket.socket) -> tuple[int, int, int]:
