@@ -73,16 +73,14 @@ def ranks(monkeypatch):
         process.communicate()
 
 
-def test_each_rank_gets_its_own_core_except_during_a_capture(ranks):
+def test_each_rank_gets_its_own_core_which_no_image_shows(ranks):
     (first,), (second,) = bound = ranks.update()
     assert first != second
     assert ranks.reports == [(first, second)]
     assert set(map(os.sched_getscheduler, ranks.pids)) == {os.SCHED_BATCH}
     ranks.binding.suspend()
-    assert ranks.update() == [CPUS, CPUS]
-    assert set(map(os.sched_getscheduler, ranks.pids)) == {os.SCHED_OTHER}
-    ranks.binding.resume()
-    assert ranks.list_affinities() == bound
+    assert ranks.update() == bound
+    assert list(map(ranks.affinities.read_settings, ranks.pids)) == [(CPUS, os.SCHED_OTHER)] * 2
 
 
 def test_contended_core_is_released(ranks, monkeypatch):

@@ -25,7 +25,7 @@ from pathlib import Path
 
 from tests.filesystem.channel import receive_object, send_object
 from tests.filesystem.memory_storage import run_memory_server
-from tests.image.sections import create_sections, open_sections
+from tests.image.sections import RecordingStore, create_sections, open_sections
 from tideover import image
 from tideover.errors import RetryError, TideoverError
 from tideover.filesystem.settings import FileServerSettings
@@ -114,7 +114,7 @@ def run_plan(plan):
 class Supervisor:
     def __init__(self, plan, result, sandbox, server):
         self._plan, self._result, self._sandbox, self._server = plan, result, sandbox, server
-        self._tracer = sandbox.tracer
+        self._tracer, self._store = sandbox.tracer, RecordingStore()
         self._random = random.Random(f"{plan.seed} {result.restore_count}")
         self._inputs = [os.pipe() for _ in plan.commands]
         self._outputs = [os.pipe() for _ in plan.commands]
@@ -256,7 +256,7 @@ class Supervisor:
         if self._plan.has_file_server:
             snapshot = self._call_server("save", capture.file_references)
         with self._measure_duration("pages"):
-            sections = create_sections(capture)
+            sections = create_sections(capture, self._store)
         self._result.max_section_bytes = max(self._result.max_section_bytes, *map(len, sections))
         self._result.capture_count += 1
         self._read_outputs()

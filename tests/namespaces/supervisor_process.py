@@ -99,7 +99,13 @@ class Requests:
         capture = image.inspect_trees(self._context, self._processes)
         capture.flush_mappings()
         snapshot = self._server and self._call_server("save", capture.file_references)
-        return capture.encode(), create_sections(capture), snapshot
+        return capture.encode(), create_sections(capture, self._store), snapshot
+
+    def discard_capture(self):
+        """Take a capture that does not become the base of the next."""
+        self._store.write_pages(
+            image.inspect_trees(self._context, self._processes), is_discarded=True
+        )
 
     def capture_range(self, address, page_count, extents):
         """Capture one process. Return a range, the copied count, and if it wrote its own pages."""
@@ -110,13 +116,15 @@ class Requests:
         ) as fallback:
             (pages,) = self._store.write_pages(capture, extents)
         (process,) = decode_image(capture.encode()).processes
-        indices = {
-            run.offset + 4096 * index: run.first_page + index
+        saved_pages = {
+            run.offset + 4096 * index: pages[run.first_page + index]
             for area in process.state.address_space.areas
             for run in area.pages
             for index in range(run.page_count)
         }
-        data = b"".join(pages[indices[address + 4096 * index]] for index in range(page_count))
+        data = b"".join(
+            saved_pages.get(address + 4096 * index, bytes(4096)) for index in range(page_count)
+        )
         return data, self._store.copied_count, not fallback.called
 
     def restore(self, metadata, sections):

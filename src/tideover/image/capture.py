@@ -52,7 +52,10 @@ class Capture:
             if isinstance(file, MountFile)
         }
         self.file_references = list(references.values())
-        self._writer, self._metadata = SectionWriter(pages, undumpable), encode_image(image)
+        self._writer, self._metadata = (
+            SectionWriter(pages, undumpable, context.write_tracker),
+            encode_image(image),
+        )
         self.page_counts, self.writer_counts = pages.page_counts, self._writer.writer_counts
         self.metadata_byte_bound = len(self._metadata)
         self._shared_inodes = {
@@ -71,9 +74,9 @@ class Capture:
         if self._has_file_server:
             prepare_snapshot()
 
-    def write_pages(self, targets: Sequence[SectionTarget]) -> list[int]:
+    def write_pages(self, checkpoint_id: str, targets: Sequence[SectionTarget]) -> list[int]:
         """Write each rank's page section, and return their sizes."""
-        return self._writer.write_sections(targets)
+        return self._writer.write_sections(checkpoint_id, targets)
 
     def encode(self) -> bytes:
         """Return the group's metadata."""
@@ -109,7 +112,7 @@ def _describe_trees(
     spaces = AddressSpaces(inspection)
     states = {
         inspected.pid: ProcessState(
-            save_threads(inspected),
+            save_threads(inspected, context.tracer.affinities),
             spaces.save_address_space(inspected),
             tables[inspected.pid],
             save_signals(inspected),

@@ -5,9 +5,9 @@ import errno
 import functools
 import os
 import re
-from array import array
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from tideover.checkpoint.pages import PAGE_BYTES
 from tideover.image.records import PageRun
@@ -32,18 +32,25 @@ class PlannedCopy:
     shift: int = 0
 
 
+class TrackableMapping(NamedTuple):
+    """Anonymous memory of small pages. `is_registered` says whether it has a userfaultfd."""
+
+    start: int
+    end: int
+    is_registered: bool
+    runs: list[PageRun]
+
+
 @dataclass
 class PlannedMemory:
-    """Readable pages of a process. `runs` has each run's address, page count and first page."""
+    """The pages that a process can read itself. `trackable_mappings` have some of `runs`."""
 
     section: int
-    runs: "array[int]" = field(default_factory=lambda: array("q"))
-    page_count: int = 0
+    runs: list[PageRun] = field(default_factory=list)
+    trackable_mappings: list[TrackableMapping] = field(default_factory=list)
 
     def convert_to_copy(self, pid: int) -> PlannedCopy:
-        triples = zip(self.runs[::3], self.runs[1::3], self.runs[2::3], strict=True)
-        runs = [PageRun(address, count, self.section, first) for address, count, first in triples]
-        return PlannedCopy(functools.partial(open_memory_source, pid), runs)
+        return PlannedCopy(functools.partial(open_memory_source, pid), self.runs)
 
 
 class PagePlan:
@@ -69,9 +76,7 @@ class PagePlan:
         if (memory := self.memories.get(process)) is None:
             memory = self.memories[process] = PlannedMemory(section)
         runs = self._append_runs(section, ranges)
-        for run in runs:
-            memory.runs.extend((run.offset, run.page_count, run.first_page))
-            memory.page_count += run.page_count
+        memory.runs += runs
         return runs
 
     def _append_runs(self, section: int, ranges: Iterable[Range]) -> list[PageRun]:

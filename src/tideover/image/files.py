@@ -20,7 +20,7 @@ from tideover.image.context import ImageContext
 from tideover.image.errors import RestoreError
 from tideover.image.records import File, HostFile, MountFile, SavedFile
 from tideover.image.sections import PageSections
-from tideover.support.libc import Call, call_kernel
+from tideover.support.libc import Call, call_kernel, read_file_identity
 from tideover.support.procfs import Mapping
 
 DELETED_SUFFIX = b" (deleted)"
@@ -82,7 +82,16 @@ class FileTable:
 
     def add_link_target(self, link_path: bytes, section: int) -> int:
         """Return the index of the file that `link_path`, a link in /proc/PID, refers to."""
-        return self.add_file(link_path, os.readlink(link_path), os.stat(link_path), section)
+        return self.add_file(
+            link_path, os.readlink(link_path), self.read_status(link_path), section
+        )
+
+    def read_status(self, link_path: bytes) -> os.stat_result:
+        """For a file of the mount, return only its identity and type, which need no request."""
+        device, inode, file_type = read_file_identity(link_path)
+        if not self.is_on_mount(device):
+            return os.stat(link_path)
+        return os.stat_result((file_type, inode, device, *(0,) * 7), {"st_rdev": 0})
 
     def add_file(
         self, access_path: bytes, path: bytes, status: os.stat_result, section: int

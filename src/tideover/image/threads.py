@@ -13,6 +13,7 @@ from tideover.image.errors import refuse_object
 from tideover.image.records import Thread
 from tideover.image.state import InspectedProcess, Restoration
 from tideover.support.libc import Call, call_kernel
+from tideover.tracing.affinity import HiddenAffinities
 from tideover.tracing.stopped import StoppedThread
 
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_TIMERSLACK = 1, 15, 29
@@ -23,16 +24,18 @@ _KCMP_RESOURCES = {2: "descriptor table", 3: "working directory"}
 _CAPABILITY_HEADER, _NO_CAPABILITIES = struct.pack("Ii", 0x20080522, 0), bytes(24)
 
 
-def save_threads(inspected: InspectedProcess) -> list[Thread]:
+def save_threads(inspected: InspectedProcess, affinities: HiddenAffinities) -> list[Thread]:
     """Return the threads of a process, its leader first."""
     threads = inspected.process.threads
     return [
-        _save_thread(threads[tid], inspected)
+        _save_thread(threads[tid], inspected, affinities)
         for tid in sorted(threads, key=lambda tid: (tid != inspected.pid, tid))
     ]
 
 
-def _save_thread(thread: StoppedThread, inspected: InspectedProcess) -> Thread:
+def _save_thread(
+    thread: StoppedThread, inspected: InspectedProcess, affinities: HiddenAffinities
+) -> Thread:
     tid, context = thread.tid, thread.save_context()
     for resource, name in _KCMP_RESOURCES.items() if tid != inspected.pid else ():
         if call_kernel(Call.KCMP, inspected.pid, tid, resource):
@@ -42,7 +45,10 @@ def _save_thread(thread: StoppedThread, inspected: InspectedProcess) -> Thread:
     answers = inspected.answers.threads[tid]
     rseq = ctypes.create_string_buffer(_RSEQ_CONFIGURATION.size)
     call_kernel(Call.PTRACE, _PTRACE_GET_RSEQ_CONFIGURATION, tid, len(rseq), rseq)
-    node_cpus, thread_cpus = sorted(os.sched_getaffinity(0)), os.sched_getaffinity(tid)
+    node_cpus, (thread_cpus, policy) = (
+        sorted(os.sched_getaffinity(0)),
+        affinities.read_settings(tid),
+    )
     cpu_indices = [index for index, cpu in enumerate(node_cpus) if cpu in thread_cpus]
     return Thread(
         tid,
@@ -56,7 +62,7 @@ def _save_thread(thread: StoppedThread, inspected: InspectedProcess) -> Thread:
         answers.personality,
         answers.timer_slack_ns,
         os.getpriority(os.PRIO_PROCESS, tid) - os.getpriority(os.PRIO_PROCESS, 0),
-        os.sched_getscheduler(tid),
+        policy,
         cpu_indices if 0 < len(cpu_indices) < len(node_cpus) else None,
     )
 

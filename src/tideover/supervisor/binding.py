@@ -75,17 +75,12 @@ class CoreBinding:
             self._report(cpus)
 
     def suspend(self) -> None:
-        """Keep the bindings out of an image. The cores stay reserved."""
+        """Leave the bindings as they are, while the ranks are frozen. A capture uses them."""
         self._is_suspended = True
-        for pid in self._ranks:
-            self._affinities.release_thread(pid)
 
     def resume(self) -> None:
         """Undo `suspend`."""
         self._is_suspended = False
-        for pid, rank in self._ranks.items():
-            if rank.cpu is not None:
-                self._affinities.bind_thread(pid, rank.cpu)
 
     def _update_rank(self, pid: int, rank: _Rank, now: float) -> None:
         total_seconds = int(Path(f"/proc/{pid}/schedstat").read_text().split()[1]) / 1e9

@@ -132,10 +132,10 @@ class GroupCut:
             self._writer.byte_bounds, self._writer.slot_bound, tuple(references)
         )
 
-    def set_base(self, descriptors: Sequence[int], digest_counts: Sequence[int]) -> None:
+    def set_base(self, base: messages.SupplyBase, descriptors: Sequence[int]) -> None:
         """Keep `descriptors` for the next `write_pieces`."""
-        pairs = zip(descriptors, digest_counts, strict=True)
-        self._bases = [BaseDigests(descriptor, 0, count) for descriptor, count in pairs]
+        pairs = zip(descriptors, base.digest_counts, strict=True)
+        self._bases = [BaseDigests(item, 0, count, base.checkpoint_id) for item, count in pairs]
 
     def write_pieces(
         self, request: messages.WritePieces, descriptors: Sequence[int]

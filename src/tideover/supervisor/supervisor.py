@@ -174,7 +174,7 @@ class Supervisor:
             case messages.MeasurePieces():
                 self._send(self._cut.measure_pieces())
             case messages.SupplyBase():
-                self._cut.set_base(descriptors, message.digest_counts)
+                self._cut.set_base(message, descriptors)
             case messages.WritePieces():
                 self._send(self._cut.write_pieces(message, descriptors))
             case messages.SupplyStdin():

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 _READ_BYTES = 16 << 10
+_ESCAPE = re.compile(rb"\\([0-7]{3})")
 _MAPPING_LINE = re.compile(
     rb"^([0-9a-f]+)-([0-9a-f]+) (\S{4}) ([0-9a-f]+) ([0-9a-f]+):([0-9a-f]+) (\d+) *(.*)$",
     re.MULTILINE,
@@ -111,7 +112,7 @@ def read_boot_id() -> bytes:
 def list_mount_points() -> list[bytes]:
     """Return the mount points below this process's root directory."""
     paths = (line.split(b" ")[4] for line in read_file("/proc/self/mountinfo").splitlines())
-    return [re.sub(rb"\\([0-7]{3})", lambda match: bytes([int(match[1], 8)]), p) for p in paths]
+    return [_ESCAPE.sub(lambda match: bytes([int(match[1], 8)]), path) for path in paths]
 
 
 def read_stat_fields(pid: int, tid: int | None = None) -> list[bytes]:

@@ -50,6 +50,12 @@ class HiddenAffinities:
         if self.bound_cpus.pop(tid, None) is not None:
             self._set_affinity(tid, self.cpus, self._policy)
 
+    def read_settings(self, tid: int) -> tuple[set[int], int]:
+        """Return the CPUs and the policy of `tid`, as the program would see them."""
+        if tid in self.bound_cpus:
+            return self.cpus, self._policy
+        return os.sched_getaffinity(tid), os.sched_getscheduler(tid)
+
     def add_thread(self, tid: int) -> None:
         """Call before the first instruction of a new thread or process."""
         if self._has_bound and not self._has_program_chosen:

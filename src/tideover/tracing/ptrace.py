@@ -15,6 +15,9 @@ _GENERAL_REGISTERS_NOTE = 1  # NT_PRSTATUS
 _MAX_REGISTER_SET_BYTES = 1 << 15
 _SYSCALL_INFO_EXIT = 2
 _PEEK_COUNT = 64
+# A tracer has one thread, so all requests share these.
+_buffer = ctypes.create_string_buffer(_MAX_REGISTER_SET_BYTES)
+_view, _vector = memoryview(_buffer).cast("B"), (ctypes.c_uint64 * 2)(ctypes.addressof(_buffer), 0)
 
 
 class Request(enum.IntEnum):
@@ -100,11 +103,10 @@ def read_signal_info(tid: int) -> bytes:
 def read_queued_signals(tid: int, is_shared: bool) -> list[bytes]:
     """Return each siginfo_t in the queue of the thread, or of its process if `is_shared`."""
     entries: list[bytes] = []
-    buffer = ctypes.create_string_buffer(SIGNAL_INFO_BYTES * _PEEK_COUNT)
     while count := send_request(
-        Request.PEEKSIGINFO, tid, struct.pack("QIi", len(entries), is_shared, _PEEK_COUNT), buffer
+        Request.PEEKSIGINFO, tid, struct.pack("QIi", len(entries), is_shared, _PEEK_COUNT), _buffer
     ):
-        data = buffer.raw[: count * SIGNAL_INFO_BYTES]
+        data = _view[: count * SIGNAL_INFO_BYTES]
         entries += (entry for (entry,) in struct.iter_unpack(f"{SIGNAL_INFO_BYTES}s", data))
     return entries
 
@@ -120,19 +122,16 @@ def is_system_call_exit(tid: int) -> bool:
 
 
 def _read_data(request: Request, tid: int, address: int, size: int) -> bytes:
-    buffer = ctypes.create_string_buffer(size)
-    send_request(request, tid, address, buffer)
-    return buffer.raw
+    send_request(request, tid, address, _buffer)
+    return bytes(_view[:size])
 
 
 def _read_register_set(tid: int, note: int, max_size: int) -> bytes:
-    buffer = ctypes.create_string_buffer(max_size)
-    vector = (ctypes.c_uint64 * 2)(ctypes.addressof(buffer), max_size)
-    send_request(Request.GETREGSET, tid, note, vector)
-    return buffer.raw[: vector[1]]
+    _vector[1] = max_size
+    send_request(Request.GETREGSET, tid, note, _vector)
+    return bytes(_view[: _vector[1]])
 
 
 def _write_register_set(tid: int, note: int, data: bytes) -> None:
-    buffer = ctypes.create_string_buffer(data, len(data))
-    vector = (ctypes.c_uint64 * 2)(ctypes.addressof(buffer), len(data))
-    send_request(Request.SETREGSET, tid, note, vector)
+    _view[: len(data)], _vector[1] = data, len(data)
+    send_request(Request.SETREGSET, tid, note, _vector)

@@ -77,7 +77,10 @@ def _scan_descriptor(
     indices_by_inode: dict[InodeKey, list[int]],
 ) -> Descriptor:
     link_path = b"/proc/%d/fd/%d" % (process.pid, number)
-    info, status = procfs.read_descriptor_text(process.pid, number), os.stat(link_path)
+    info, status = (
+        procfs.read_descriptor_text(process.pid, number),
+        scan.files.read_status(link_path),
+    )
     flags = int(get_field(info, "flags"), 8)
     candidates = indices_by_inode[status.st_dev, status.st_ino]
     for index in candidates:

@@ -104,6 +104,8 @@ class Writer(Structure):
     descriptors: WriterDescriptors
     buffer: int
     section: int
+    locations: IndexArray
+    sequence: IndexArray
     extents: ExtentTable
     base_mapping: int
     base_digests: int
@@ -154,6 +156,8 @@ def open_writer(writer: Writer) -> None:
     )
     writer.reservation = _check_result(writer, map_memory(0, _RESERVED_BYTES, 0, _ANONYMOUS, -1, 0))
     writer.window = writer.reservation + _HUGE_PAGE_BYTES - 1 & -_HUGE_PAGE_BYTES
+    writer.locations = IndexArray(writer.section + settings.page_count * DIGEST_BYTES)
+    writer.sequence = IndexArray(writer.locations + 4 * settings.page_count)
     writer.anchors = IndexArray(writer.section + settings.scratch_offset + SCRATCH_HEADER_BYTES)
     if settings.base_count:
         offset, size = settings.base_offset & -PAGE_BYTES, _get_base_bytes(settings)
@@ -245,15 +249,36 @@ def _claim_extent(writer: Writer) -> None:
 
 
 @native
+def _add_entry(writer: Writer, index: int, digest: Digest) -> bool:
+    """Enter a page without a slot. Return False if it is zeros."""
+    is_zero = digest.first_word == _ZERO_FIRST_WORD and digest.second_word == _ZERO_SECOND_WORD
+    writer.locations[index], writer.sequence[index] = NO_INDEX, NO_INDEX if is_zero else index
+    return not is_zero
+
+
+@native
+def is_unchanged(writer: Writer, index: int, shift: int) -> bool:
+    """Return whether the written page `index` equals the base's at `index + shift`."""
+    return _has_base_digest(writer, index + shift, Digest(writer.section + index * DIGEST_BYTES))
+
+
+@native
+def keep_pages(writer: Writer, page_count: int, first_index: int, shift: int) -> None:
+    """Add pages that equal the base's at their indices plus `shift`, unless there is an error."""
+    for index in range(first_index, first_index + (0 if writer.error else page_count)):
+        digest = Digest(writer.section + index * DIGEST_BYTES)
+        base_digest = Digest(writer.base_digests + (index + shift) * DIGEST_BYTES)
+        digest.first_word, digest.second_word = base_digest.first_word, base_digest.second_word
+        _add_entry(writer, index, digest)
+
+
+@native
 def write_pages(writer: Writer, address: int, page_count: int, first_index: int) -> None:
     """Add the pages at `address` to the section from `first_index` on, unless there is an error.
 
     A page is stored from the copy that was hashed, since the kernel writes to a thread's rseq area
     at any time. That store overlaps the reading of the next page.
     """
-    total_count = writer.settings.page_count
-    locations = IndexArray(writer.section + total_count * DIGEST_BYTES)
-    sequence = IndexArray(locations + 4 * total_count)
     for index in range(first_index, first_index + page_count):
         if writer.error:
             return
@@ -264,13 +289,11 @@ def write_pages(writer: Writer, address: int, page_count: int, first_index: int)
             writer.pending_target = 0
         else:
             load_page(source, digest, writer.buffer)
-        is_zero = digest.first_word == _ZERO_FIRST_WORD and digest.second_word == _ZERO_SECOND_WORD
-        locations[index], sequence[index] = NO_INDEX, NO_INDEX if is_zero else index
-        if is_zero or _is_in_base(writer, index, digest):
+        if not _add_entry(writer, index, digest) or _is_in_base(writer, index, digest):
             continue
         if writer.next_slot == writer.end_slot:
             _claim_extent(writer)
-        locations[index] = writer.next_slot
+        writer.locations[index] = writer.next_slot
         writer.pending_target = writer.window + (writer.next_slot - writer.window_slot) * PAGE_BYTES
         writer.next_slot += 1
 

@@ -4,28 +4,28 @@ In a frozen process this work, which grows with the memory, runs on that process
 """
 
 import errno
-import os
 
 from tideover.native.functions import allocate_on_stack, call_system, callback, native
 from tideover.native.structures import Array, Int64Array, Structure, UInt8, UInt16, get_size
 from tideover.paging.kernel.hashing import PAGE_BYTES
-from tideover.paging.kernel.system_calls import close_descriptor
+from tideover.paging.kernel.page_map import IS_GUARD, SCAN_BYTES, Regions, RegionScan, read_regions
+from tideover.paging.kernel.system_calls import close_descriptor, open_file
 from tideover.support.address_space import RUNTIME_ADDRESSES
 from tideover.support.call_numbers import Call
 
 BUFFER_BYTES = 64 << 10
 PRIVATE_PAGES, GUARD_PAGES = 1, 2
-_OPENAT, _READ, _PREAD64 = int(Call.OPENAT), int(Call.READ), int(Call.PREAD64)
+_READ, _PREAD64 = int(Call.READ), int(Call.PREAD64)
 _GETDENTS64, _FSTATFS = int(Call.GETDENTS64), int(Call.FSTATFS)
-_AT_FDCWD, _OPEN_FLAGS = -100, os.O_RDONLY
 _ENOBUFS, _ESRCH = errno.ENOBUFS, errno.ESRCH
 _RUNTIME_START, _RUNTIME_END = RUNTIME_ADDRESSES.start, RUNTIME_ADDRESSES.stop
 _NEWLINE, _SPACE, _ZERO, _NINE, _UPPER_A, _UPPER_Z, _LOWER_A, _SHARED = b"\n 09AZas"
-# The first 8 bytes of three lines of smaps.
-_ANONYMOUS_KEY, _SWAP_KEY, _FLAGS_KEY = (
-    int.from_bytes(key, "little") for key in (b"Anonymou", b"Swap:   ", b"VmFlags:")
+# The first 8 bytes of lines of smaps.
+_RESIDENT_KEY, _ANONYMOUS_KEY, _SWAP_KEY, _HUGE_KEY, _FLAGS_KEY = (
+    int.from_bytes(key, "little")
+    for key in (b"Rss:    ", b"Anonymou", b"Swap:   ", b"THPeligi", b"VmFlags:")
 )
-_KEY_BYTES = 8
+_KEY_BYTES, _REGION_CAPACITY = 8, 512
 # The last byte of an entry of the page map.
 _IS_PRESENT_OR_SWAPPED, _IS_FILE_PAGE, _IS_GUARD = 0xC0, 0x20, 0x04
 _SOCKFS_MAGIC, _ANON_INODE_FS_MAGIC, _STATFS_BYTES = 0x534F434B, 0x09041934, 120
@@ -54,6 +54,7 @@ class _Mapping(Structure):
     end: int
     is_listed: bool
     is_private: bool
+    resident_kib: int
     anonymous_kib: int
     swap_kib: int
 
@@ -115,11 +116,33 @@ def _append_range(ranges: Output, mapping: _Mapping, kind: int, start: int, end:
 
 
 @native
+def _scan_regions(page_map: int, mapping: _Mapping, regions: Regions, ranges: Output) -> int:
+    """This needs Linux 6.15. Unlike a read of the page map, it looks at the page tables alone."""
+    scan = RegionScan(allocate_on_stack(SCAN_BYTES))
+    scan.page_map, scan.start, scan.end = page_map, mapping.start, mapping.end
+    scan.regions, scan.capacity, scan.returned_categories = regions, _REGION_CAPACITY, IS_GUARD
+    scan.required_categories = scan.inverted_categories = 0
+    while scan.start < scan.end:
+        count = read_regions(scan)
+        if count < 0:
+            return count
+        for index in range(count):
+            kind = GUARD_PAGES if regions[index].categories else PRIVATE_PAGES
+            _append_range(ranges, mapping, kind, regions[index].start, regions[index].end)
+    return 0
+
+
+@native
 def _scan_pages(page_map: int, mapping: _Mapping, entries: ByteArray, ranges: Output) -> int:
     """Append the ranges of `mapping` that no file provides, and its guard ranges."""
     if mapping.anonymous_kib << 10 == mapping.end - mapping.start:
         _append_range(ranges, mapping, PRIVATE_PAGES, mapping.start, mapping.end)
         return 0
+    former_size = ranges.size
+    if mapping.anonymous_kib == mapping.resident_kib:  # No page is a file's.
+        if not _scan_regions(page_map, mapping, Regions(entries), ranges):
+            return 0
+        ranges.size = former_size
     kind, start, address = 0, mapping.start, mapping.start
     while address < mapping.end:
         size = min(BUFFER_BYTES, (mapping.end - address) // PAGE_BYTES * 8)
@@ -153,6 +176,10 @@ def _handle_line(line: ByteArray, mapping: _Mapping, text: Output) -> bool:
         if mapping.is_listed:
             mapping.index += 1
             _append_text(text, line, 0)
+    elif key == _HUGE_KEY and mapping.is_listed:
+        _append_text(text, _skip_word(line), _SPACE)
+    elif key == _RESIDENT_KEY:
+        mapping.resident_kib = _parse_number(_skip_word(line), 10)
     elif key == _ANONYMOUS_KEY:
         mapping.anonymous_kib = _parse_number(_skip_word(line), 10)
     elif key == _SWAP_KEY:
@@ -199,11 +226,12 @@ def scan_memory(
 
     Args:
         buffer: Twice `BUFFER_BYTES`.
-        text: Gets for each mapping its line of `maps`, a zero byte, its `VmFlags` and a newline.
+        text: Gets for each mapping its line of `maps`, a zero byte, the values of `THPeligible`
+            and `VmFlags`, and a newline.
         ranges: Gets for each range of pages its mapping's index, its kind, its start and its end.
     """
-    smaps = call_system(_OPENAT, _AT_FDCWD, smaps_path, _OPEN_FLAGS, 0, 0, 0)
-    page_map = call_system(_OPENAT, _AT_FDCWD, page_map_path, _OPEN_FLAGS, 0, 0, 0)
+    smaps = open_file(smaps_path)
+    page_map = open_file(page_map_path)
     result = min(smaps, page_map)
     if result >= 0:
         result = _scan_mappings(smaps, page_map, buffer, text, ranges)
@@ -225,7 +253,7 @@ def _has_runtime_type(descriptor: int) -> bool:
 @callback
 def list_own_descriptors(path: int, first_runtime_number: int, buffer: int, numbers: Output) -> int:
     """List /proc/self/fd, but no socket or anonymous inode from `first_runtime_number` on."""
-    directory = call_system(_OPENAT, _AT_FDCWD, path, _OPEN_FLAGS, 0, 0, 0)
+    directory = open_file(path)
     if directory < 0:
         return directory
     while True:

@@ -4,6 +4,7 @@ from tideover.native.functions import call_system, native
 from tideover.support.call_numbers import Call
 
 _MMAP, _MUNMAP, _CLOSE = int(Call.MMAP), int(Call.MUNMAP), int(Call.CLOSE)
+_OPENAT, _AT_FDCWD, _O_RDONLY = int(Call.OPENAT), -100, 0
 
 
 @native
@@ -18,6 +19,12 @@ def unmap_memory(address: int, size: int) -> None:
     """Do nothing unless `address` is the result of a successful `map_memory`."""
     if address > 0:
         call_system(_MUNMAP, address, size, 0, 0, 0, 0)
+
+
+@native
+def open_file(path: int) -> int:
+    """Open the file with the C string `path` for reading."""
+    return call_system(_OPENAT, _AT_FDCWD, path, _O_RDONLY, 0, 0, 0)
 
 
 @native

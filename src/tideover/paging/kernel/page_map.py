@@ -1,0 +1,90 @@
+"""The PAGEMAP_SCAN request of /proc/PID/pagemap, which Linux has from 6.7 on."""
+
+from tideover.native.functions import allocate_on_stack, call_system, native
+from tideover.native.structures import Array, Inline, Structure, get_size
+from tideover.support.call_numbers import Call
+
+IS_PROTECTABLE, IS_WRITTEN, IS_PRESENT, IS_SWAPPED = 1 << 0, 1 << 1, 1 << 3, 1 << 4
+IS_GUARD = 1 << 8  # From Linux 6.15 on.
+_IOCTL, _PAGEMAP_SCAN, _PM_SCAN_WP_MATCHING = int(Call.IOCTL), 0xC0606610, 1
+
+
+class _Request(Structure):
+    """`struct pm_scan_arg`."""
+
+    size: int
+    flags: int
+    start: int
+    end: int
+    walk_end: int
+    regions: int
+    region_capacity: int
+    max_page_count: int
+    inverted_categories: int
+    required_categories: int
+    any_categories: int
+    returned_categories: int
+
+
+class Region(Structure):
+    start: int
+    end: int
+    categories: int
+
+
+class Regions(Array[Inline[Region]]):
+    pass
+
+
+class RegionScan(Structure):
+    """Lists the present or swapped pages from `start` to `end` in parts of `capacity` regions.
+
+    Attributes:
+        required_categories: A page must have these, or lack those in `inverted_categories`.
+        returned_categories: The pages of a region are equal in these.
+    """
+
+    page_map: int
+    start: int
+    end: int
+    regions: Regions
+    capacity: int
+    required_categories: int
+    inverted_categories: int
+    returned_categories: int
+
+
+_REQUEST_BYTES = get_size(_Request)
+REGION_BYTES, SCAN_BYTES = get_size(Region), get_size(RegionScan)
+
+
+@native
+def _initialize_request(request: _Request, start: int, end: int) -> None:
+    request.size, request.start, request.end = _REQUEST_BYTES, start, end
+    request.flags = request.walk_end = request.regions = request.region_capacity = 0
+    request.max_page_count = request.inverted_categories = request.required_categories = 0
+    request.any_categories, request.returned_categories = IS_PRESENT | IS_SWAPPED, 0
+
+
+@native
+def read_regions(scan: RegionScan) -> int:
+    """Return the count of the next regions and advance `scan.start`, or return a negated error."""
+    request = _Request(allocate_on_stack(_REQUEST_BYTES))
+    _initialize_request(request, scan.start, scan.end)
+    request.regions, request.region_capacity = scan.regions, scan.capacity
+    request.required_categories = scan.required_categories
+    request.inverted_categories = scan.inverted_categories
+    request.returned_categories = scan.returned_categories
+    count = call_system(_IOCTL, scan.page_map, _PAGEMAP_SCAN, request, 0, 0, 0)
+    if count >= 0:
+        scan.start = scan.regions[count - 1].end if count == scan.capacity else scan.end
+    return count
+
+
+@native
+def protect_pages(page_map: int, start: int, end: int) -> None:
+    """Clear `IS_WRITTEN` for the range's present or swapped pages, if they are protectable."""
+    request = _Request(allocate_on_stack(_REQUEST_BYTES))
+    _initialize_request(request, start, end)
+    request.flags, request.required_categories = _PM_SCAN_WP_MATCHING, IS_WRITTEN
+    call_system(_IOCTL, page_map, _PAGEMAP_SCAN, request, 0, 0, 0)
