@@ -280,7 +280,7 @@ class Host:
             if not is_active():
                 return
             if attempt(key, *arguments) is False:
-                self.call_later(0.3, run)
+                self.call_later(0.02 if kind == "pull" else 0.3, run)
             else:
                 del self._operations[kind, key]
 
@@ -336,10 +336,11 @@ class Host:
 
     def _pull(self, instance_id, source, key, deadline):
         is_reachable = self.world.network.can_exchange(self.id, source.id) and source.is_alive
-        if (not is_reachable or source.pause_count) and self.world.now < deadline:
+        is_ready = is_reachable and not source.pause_count and key in source.cache
+        if not is_ready and self.world.now < deadline:
             return False
-        is_valid = is_reachable and not source.pause_count and key not in source.corrupt_keys
-        self._pull_callbacks.pop(instance_id)(source.cache.get(key) if is_valid else None)
+        is_valid = is_ready and key not in source.corrupt_keys
+        self._pull_callbacks.pop(instance_id)(source.cache[key] if is_valid else None)
         return True
 
     def _fetch(self, key, order, deadline):

@@ -149,7 +149,9 @@ def never_pause(monkeypatch):
 def forget_risk_in_takeover(monkeypatch):
     """Let a replacement count the time at risk from its own start."""
     restart = RiskClock.restart
-    monkeypatch.setattr(RiskClock, "restart", lambda self, position, _: restart(self, position, 0))
+    monkeypatch.setattr(
+        RiskClock, "restart", lambda self, position, _: restart(self, position, None)
+    )
 
 
 def count_capture_as_commit(monkeypatch):

@@ -63,7 +63,7 @@ class InstanceState:
         self._loading = ("", "")
         self._loading_copy_id: object = None
         self._cut: Cut | None = None
-        self._standby_order = order  # The last one that named a hold.
+        self._source_capture: CaptureSummary | None = None
         self._base_id: str | None = None  # That of the order.
         self._is_logging = self._is_pulling = self._is_pull_cancelled = False
         self._max_risk_seconds = math.inf
@@ -147,8 +147,7 @@ class InstanceState:
         is_routed = route is not None and route.instance_id == self._id
         if is_routed != self.report.is_routed:
             self._update(is_routed=is_routed)
-        if not is_routed and order.position is not None:
-            self._standby_order = order
+        self._source_capture = order.source_capture or self._source_capture
         is_pulling = self.report.phase == "loading" and self._is_pulling
         if is_pulling and order.position != self._loading[0] and not self._is_pull_cancelled:
             self._is_pull_cancelled = True
@@ -234,9 +233,10 @@ class InstanceState:
             step=self._held_step,
         )
         if self.report.generation != header.generation:
-            position, order = self.report.position or "", self._standby_order
-            seconds = order.seconds_at_risk if order.position == position else 0.0
-            self.risk_clock.restart(position, seconds)
+            position, capture = self.report.position or "", self._source_capture
+            is_takeover = capture is not None and capture.checkpoint_id == position
+            self.risk_clock.restart(position, capture if is_takeover else None)
+            self._source_capture = None
         self._has_joined = True
         self._update(phase="running", generation=header.generation, position=None)
         self._update_pause()  # It precedes Resume too.
@@ -312,8 +312,10 @@ class InstanceState:
 
     def _finish_capture(self, summary: CaptureSummary) -> None:
         summary = replace(summary, seconds_at_risk=self.risk_clock.seconds_at_risk)
-        self.risk_clock.note_capture(summary.checkpoint_id)
         is_hold = self._cut is not None and self._cut.is_hold
+        if is_hold:
+            summary = replace(summary, earlier_risks=self.risk_clock.list_capture_risks())
+        self.risk_clock.note_capture(summary.checkpoint_id)
         self._update(capture=summary)
         if summary.checkpoint_id == self._base_id:
             self._is_logging = True

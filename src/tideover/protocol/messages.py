@@ -126,11 +126,27 @@ class Source(Value, frozen=True):
     address: str
 
 
+class CaptureSummary(Value, frozen=True):
+    """What the ranks of a group reported when they captured a checkpoint.
+
+    Attributes:
+        earlier_risks: For a hold, the id and the `seconds_at_risk` of each earlier capture that
+            may still be committed.
+    """
+
+    checkpoint_id: str
+    step: int
+    byte_count: int
+    pause_seconds: float
+    seconds_at_risk: float = 0.0
+    earlier_risks: tuple[tuple[str, float], ...] = ()
+
+
 class InstanceOrder(Value, frozen=True):
     """Run an instance. Unless it is in the current generation, it loads `position`.
 
     Attributes:
-        seconds_at_risk: For a standby, those of the hold or switch that it loads.
+        source_capture: For a standby that becomes routed, that of the instance that it replaces.
         base_id: The checkpoint from whose cut a routed instance logs its inputs, and from which a
             standby runs as its shadow.
         source: The node from which a standby pulls the pages of `position`, without a fetch.
@@ -140,7 +156,7 @@ class InstanceOrder(Value, frozen=True):
     group: int
     position: str | None
     digest: str | None
-    seconds_at_risk: float = 0.0
+    source_capture: CaptureSummary | None = None
     base_id: str | None = None
     source: Source | None = None
 
@@ -224,16 +240,6 @@ class Directive(Message, frozen=True):
     failure: tuple[int, JobFailure] | None = None
     run_index: int | None = None
     is_publication_paused: bool = False
-
-
-class CaptureSummary(Value, frozen=True):
-    """What the ranks of a group reported when they captured a checkpoint."""
-
-    checkpoint_id: str
-    step: int
-    byte_count: int
-    pause_seconds: float
-    seconds_at_risk: float = 0.0
 
 
 class Failure(Value, frozen=True):

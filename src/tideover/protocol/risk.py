@@ -4,6 +4,8 @@ Each agent measures it and pauses its own ranks, so the bound also holds without
 See journal/bugs/bug-fleet-2-time-at-risk.md.
 """
 
+from tideover.protocol.messages import CaptureSummary
+
 # The rest of `max_loss_seconds` is for the rollback. Checkpoints aim at 80%.
 PAUSE_SHARE = 0.9
 
@@ -27,10 +29,17 @@ class RiskClock:
             self._run_seconds += now - self._running_since
         self._running_since = now if is_running else None
 
-    def restart(self, checkpoint_id: str, seconds_at_risk: float) -> None:
-        """The ranks start from a checkpoint that was `seconds_at_risk` ahead of the commit."""
-        self._run_seconds, self._committed_seconds = seconds_at_risk, 0.0
-        self._capture_seconds = {checkpoint_id: seconds_at_risk}
+    def restart(self, checkpoint_id: str, source_capture: CaptureSummary | None) -> None:
+        """The ranks start from a commit, or continue those that have made `source_capture`."""
+        self._run_seconds = source_capture.seconds_at_risk if source_capture else 0.0
+        self._committed_seconds = 0.0
+        self._capture_seconds = dict(source_capture.earlier_risks if source_capture else ())
+        self.note_capture(checkpoint_id)
+
+    def list_capture_risks(self) -> tuple[tuple[str, float], ...]:
+        """Return the id and the time at risk of each capture since the newest commit."""
+        times = self._capture_seconds.items()
+        return tuple((key, seconds - self._committed_seconds) for key, seconds in times)
 
     def note_capture(self, checkpoint_id: str) -> None:
         """The ranks have captured the checkpoint."""

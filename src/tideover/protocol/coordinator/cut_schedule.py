@@ -57,7 +57,7 @@ class CutSchedule:
     def _start_due_cut(self) -> None:
         checkpoints = self._checkpoints
         if self._needs_hold():
-            if checkpoints.hold is None and not self._must_finish_attempt():
+            if checkpoints.hold is None:
                 self._stop_ranks()
         else:
             checkpoints.end_hold()
@@ -84,16 +84,18 @@ class CutSchedule:
         attempt, groups = checkpoints.attempt, tuple(sorted(takeovers.list_ready_groups()))
         has_shadow = any(takeovers.by_group[group].base_id for group in groups)
         lacks_nodes = costs.lacks_copy_targets or self._evacuation.order is not None
-        if lacks_nodes or self._needs_commit() or not takeovers.has_time_for_switch():
+        may_switch = not (lacks_nodes or self._needs_commit()) and takeovers.has_time_for_switch()
+        if may_switch and has_shadow:
+            # So few pages cross the link that they need not wait for the attempt's copies.
+            is_cutting = attempt is not None and not attempt.is_captured
+            if not (is_cutting or (self._must_finish_attempt() and takeovers.can_delay_switch())):
+                checkpoints.start_switch(groups, CALL_TIMEOUT_LATENCIES * costs.latency_seconds)
+        elif may_switch and (
+            attempt.is_saved if attempt else self._log.pending or not self._is_cut_due()
+        ):
+            checkpoints.start_switch(groups, None)
+        elif not self._must_finish_attempt():
             checkpoints.start_attempt(is_hold=True)
-        elif attempt is not None and not attempt.is_saved:
-            if attempt.is_captured or not has_shadow:
-                checkpoints.start_attempt(is_hold=True)
-        elif not (has_shadow or attempt or self._log.pending) and self._is_cut_due():
-            checkpoints.start_attempt(is_hold=True)
-        else:
-            timeout_seconds = CALL_TIMEOUT_LATENCIES * costs.latency_seconds
-            checkpoints.start_switch(groups, timeout_seconds if has_shadow else None)
 
     def _needs_commit(self) -> bool:
         return bool(

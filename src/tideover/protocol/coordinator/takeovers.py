@@ -15,6 +15,7 @@ from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.precopy import Precopy
 from tideover.protocol.coordinator.takeover import Takeover
 from tideover.protocol.messages import (
+    CaptureSummary,
     FirstCopy,
     InstanceOrder,
     Route,
@@ -46,6 +47,7 @@ class Takeovers:
     by_group: dict[int, Takeover]
     paused_since: float | None = None
     _busy_target_ids: set[str] = field(default_factory=set)
+    _source_captures: dict[int, CaptureSummary] = field(default_factory=dict)  # Of the last switch.
 
     def is_standby(self, group: int, route: Route) -> bool:
         """Return whether the route is the target of the group's takeover."""
@@ -60,7 +62,7 @@ class Takeovers:
         ready_groups = self.list_ready_groups()
         if not ready_groups or self._checkpoints.hold is not None:
             return bool(ready_groups)
-        if not all(itertools.starmap(self._precopy.has_time, self._list_ready_moves())):
+        if not self.can_delay_switch():
             return True
         is_awaited = any(item.is_precopying for item in self.by_group.values())
         return not (is_awaited or self._is_burst_open(("preparing", "deferred")))
@@ -69,6 +71,10 @@ class Takeovers:
         """Return whether shadows wait for a checkpoint. A burst of takeovers shares one."""
         is_needed = any(item.phase == "logging" for item in self.by_group.values())
         return is_needed and not self._is_burst_open(("preparing", "preloading"))
+
+    def can_delay_switch(self) -> bool:
+        """Return whether each ready takeover has the time to wait."""
+        return all(itertools.starmap(self._precopy.has_time, self._list_ready_moves()))
 
     def has_failed_pull(self, checkpoint_id: str) -> bool:
         """Return whether a standby has failed to load the checkpoint from its source."""
@@ -103,28 +109,24 @@ class Takeovers:
         """Return an instance's order, with the checkpoint that it loads outside the generation."""
         hold = self._checkpoints.hold or self._checkpoints.switch
         commit, takeover = self._log.tail.newest_commit, self.by_group.get(group)
-        position = digest = source = None
-        seconds_at_risk, base_id = 0.0, takeover.base_id if takeover else None
+        position = digest = source = capture = None
+        base_id = takeover.base_id if takeover else None
         if takeover is None or takeover.target != route:
-            position = self._map.header.position
+            position, capture = self._map.header.position, self._source_captures.get(group)
+            capture = capture if capture and capture.checkpoint_id == position else None
         elif takeover.phase == "preloading" and commit is not None:
             position = commit.checkpoint_id
         elif takeover.phase == "shadowing":
             position = base_id
-        elif takeover.needs_hold and hold is not None and group in hold.summaries:
-            position, digest = hold.checkpoint_id, hold.digests.get(group)
-            seconds_at_risk = hold.summaries[group].seconds_at_risk
-            if (
-                hold is self._checkpoints.switch
-                and base_id
-                and (owner := self._map.get_owner(group))
-            ):
-                source = Source(owner.node_id, owner.node.address)
+        elif takeover.needs_hold and hold is not None:
+            is_saving = hold.cut.label is not None and group in hold.cut.moving_groups
+            if is_saving and base_id and (owner := self._map.get_owner(group)):
+                position, source = hold.checkpoint_id, Source(owner.node_id, owner.node.address)
+            elif group in hold.summaries:
+                position, digest = hold.checkpoint_id, hold.digests.get(group)
         if commit is not None and commit.checkpoint_id == position:
             digest = commit.digests[group]
-        return InstanceOrder(
-            route.instance_id, group, position, digest, seconds_at_risk, base_id, source
-        )
+        return InstanceOrder(route.instance_id, group, position, digest, capture, base_id, source)
 
     def export_states(self) -> dict[int, TakeoverState]:
         """Return the takeovers in the form that a successor adopts."""
@@ -184,6 +186,9 @@ class Takeovers:
                 )
             )
         if routes:
+            if self._map.header.position != hold.checkpoint_id:
+                self._source_captures = {}
+            self._source_captures |= {group: hold.summaries[group] for group in routes}
             self._map.apply_change("switch", routes, hold.checkpoint_id)
 
     def note_exclusive_copies(self, copies: list[FirstCopy]) -> None:
