@@ -83,7 +83,8 @@ class Group:
         arguments = (
             ((bundle.buffers[0], bundle.byte_counts[0]), bundle.key[0]) if bundle else (None,)
         )
-        settings, descriptor = self.service.start_server(*arguments)
+        settings, descriptor = self.service.start_server()
+        self.service.load(*arguments)
         if disk_bytes is not None:
             usage = os.statvfs(settings.work_directory)
             settings = replace(settings, disk_share=disk_bytes / (usage.f_bavail * usage.f_frsize))

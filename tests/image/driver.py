@@ -277,13 +277,10 @@ class Supervisor:
 
 def run_incarnation(plan, result, checkpoint, connection, retainers):
     read_only = (*list_read_only_directories(), str(PROGRAM_DIRECTORY))
-    clocks = checkpoint and image.read_clocks(checkpoint.metadata)
     settings = SandboxSettings(
         mount_directory=str(plan.directory / "mount"),
         hostname="node",
         read_only_directories=read_only,
-        monotonic_ns=clocks and clocks.monotonic_ns,
-        boottime_ns=clocks and clocks.boottime_ns,
     )
     server_settings = FileServerSettings(
         job_id="job",
@@ -309,6 +306,8 @@ def run_incarnation(plan, result, checkpoint, connection, retainers):
         [server_commands.fileno(), server_events.fileno()],
         retainers,
     )
+    if checkpoint:
+        sandbox.continue_clocks(image.read_clocks(checkpoint.metadata))
     supervisor = Supervisor(plan, result, sandbox, commands)
     try:
         checkpoint = supervisor.run_ranks(checkpoint)

@@ -10,7 +10,6 @@ import textwrap
 import time
 from pathlib import Path
 
-import msgspec
 import psutil
 
 from tests.filesystem.channel import receive_object, send_object
@@ -62,7 +61,7 @@ class SandboxDriver:
         self.keeper = self._connection = self._server_settings = None
         self._input, self._output, self._unread_output = os.pipe(), os.pipe(), b""
 
-    def enter(self, has_file_server=False, user_id=None, wrapper=(), **settings):
+    def enter(self, has_file_server=False, user_id=None, wrapper=(), clocks=None, **settings):
         """`settings` replace those of the sandbox. `wrapper` is the start of its command."""
         for directory in (self.directory / "mount", self.launch_directory):
             directory.mkdir(parents=True, exist_ok=True)
@@ -86,7 +85,7 @@ class SandboxDriver:
                 read_only_directories=read_only,
                 hidden_paths=self._settings.hidden_paths,
             )
-        self._user_id, self._wrapper = user_id, wrapper
+        self._user_id, self._wrapper, self._clocks = user_id, wrapper, clocks
         self._start_incarnation(snapshot=None)
         return self
 
@@ -161,13 +160,9 @@ class SandboxDriver:
     def restore(self, elapsed_seconds=0):
         """Move the processes to a new sandbox, whose clocks are `elapsed_seconds` ahead."""
         metadata, sections, snapshot = wait_until(self._capture)
-        clocks = image.read_clocks(metadata)
-        self._settings = msgspec.structs.replace(
-            self._settings,
-            monotonic_ns=clocks.monotonic_ns + elapsed_seconds * 10**9,
-            monotonic_raw_ns=clocks.monotonic_raw_ns,
-            boottime_ns=clocks.boottime_ns + elapsed_seconds * 10**9,
-        )
+        self._clocks = image.read_clocks(metadata)
+        self._clocks.monotonic_ns += elapsed_seconds * 10**9
+        self._clocks.boottime_ns += elapsed_seconds * 10**9
         # While the old sandbox exists, the new one cannot get its device numbers.
         with contextlib.ExitStack() as stack:
             stack.callback(self._stop_incarnation, self.keeper, self._connection)
@@ -235,7 +230,7 @@ class SandboxDriver:
                 stdin=subprocess.DEVNULL,
                 pass_fds=[descriptor],
             )
-        message = self._settings, self._server_settings, snapshot, self._user_id
+        message = self._settings, self._server_settings, snapshot, self._user_id, self._clocks
         send_object(self._connection, message, [self._input[0], self._output[1], self._output[1]])
         self.call("get_events")
 

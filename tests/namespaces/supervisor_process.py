@@ -145,7 +145,7 @@ class Requests:
 
 
 def serve_requests(connection):
-    (settings, server_settings, snapshot, user_id), streams = receive_object(connection)
+    (settings, server_settings, snapshot, user_id, clocks), streams = receive_object(connection)
     if user_id is not None:
         os.setgroups([])
         os.setresgid(user_id, user_id, user_id)
@@ -165,6 +165,8 @@ def serve_requests(connection):
         [connection.fileno(), commands.fileno(), events.fileno(), *streams],
         [server_commands.fileno(), server_events.fileno()],
     )
+    if clocks is not None:
+        sandbox.continue_clocks(clocks)
     requests = Requests(sandbox, tuple(streams), server_settings and commands, events)
     while True:
         is_requested = connection in select.select([connection, sandbox.tracer], [], [])[0]

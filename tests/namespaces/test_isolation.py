@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from tests.namespaces.harness import REPOSITORY, SandboxDriver
+from tideover.image import Clocks
 
 NOBODY = 65534
 NAMESPACE_NAMES = ("ipc", "mnt", "pid", "time", "uts")
@@ -45,7 +46,7 @@ def test_user_without_privileges_runs_and_freezes_a_rank(kernel_support):
         os.chown(directory, user_id, -1)
         driver = SandboxDriver(Path(directory))
         try:
-            driver.enter(user_id=None if os.geteuid() else NOBODY, monotonic_ns=0)
+            driver.enter(user_id=None if os.geteuid() else NOBODY, clocks=Clocks(0, 0))
             check_confinement(driver, user_id)
             assert "Permission denied" in driver.run_shell("mkdir /usr/new 2>&1 || true")
             pid = driver.start("sh", "-c", "echo 1; read line; exit $line")
@@ -63,9 +64,9 @@ def test_hostname_resolves(driver):
     assert socket.gethostname() != "group-0"
 
 
-def test_clocks_continue_from_the_settings(driver):
+def test_clocks_continue_from_the_given_values(driver):
     start_seconds = time.monotonic()
-    driver.enter(monotonic_ns=10**18, boottime_ns=5 * 10**9).start_expressions()
+    driver.enter(clocks=Clocks(10**18, 5 * 10**9)).start_expressions()
     monotonic, boottime = driver.evaluate("time.monotonic(), time.clock_gettime(7)")
     elapsed_seconds = time.monotonic() - start_seconds
     assert 0 <= monotonic - 10**9 <= elapsed_seconds
@@ -73,7 +74,7 @@ def test_clocks_continue_from_the_settings(driver):
 
 
 def test_raw_clock_does_not_go_back_on_a_machine_with_another_drift(driver):
-    driver.enter(monotonic_ns=10**18, monotonic_raw_ns=2 * 10**18).start_expressions()
+    driver.enter(clocks=Clocks(10**18, 0, monotonic_raw_ns=2 * 10**18)).start_expressions()
     assert driver.evaluate("time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)") >= 2 * 10**18
 
 

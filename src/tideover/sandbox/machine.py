@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 import msgspec
 
 from tideover.errors import TideoverError
+from tideover.image.records import Clocks
 from tideover.sandbox import mounts, namespaces
 from tideover.sandbox.remedies import Requirement, describe_remedy, read_host
 from tideover.sandbox.sandbox import Sandbox
@@ -72,6 +73,7 @@ def _probe_kernel() -> dict[Requirement, str]:
             namespaces.enter_other_namespaces("tideover")
             mounts.make_mounts_private()
             mounts.mount_proc("/proc")
+            namespaces.continue_clocks(Clocks(0, 0))
             with report_failure(Requirement.TRACING):
                 _probe_tracing()
             with report_failure(Requirement.FUSE):
@@ -83,7 +85,7 @@ def _probe_kernel() -> dict[Requirement, str]:
         with report_failure(Requirement.NAMESPACES):
             if namespaces.needs_user_namespace():
                 namespaces.enter_user_namespace()
-            namespaces.prepare_child_namespaces(monotonic_ns=0, boottime_ns=0)
+            namespaces.prepare_child_namespaces()
             _run_in_child(probe_as_init)
 
     with open(reader, "rb") as lines:

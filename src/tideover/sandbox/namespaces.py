@@ -4,6 +4,7 @@ import os
 import socket
 import time
 
+from tideover.image.records import Clocks
 from tideover.support import procfs
 from tideover.support.libc import Call, call_kernel
 
@@ -49,26 +50,31 @@ def create_user_namespace() -> int:
     return descriptors[0]
 
 
-def prepare_child_namespaces(
-    monotonic_ns: int | None, boottime_ns: int | None, monotonic_raw_ns: int = 0
-) -> None:
-    """Make the next child pid 1, with clocks that continue from the given values."""
+def prepare_child_namespaces() -> None:
+    """Make the next child pid 1, with its own time namespace."""
     call_kernel(Call.UNSHARE, CLONE_NEWPID | CLONE_NEWTIME)
+
+
+def continue_clocks(clocks: Clocks) -> None:
+    """Give the caller, which has one thread, clocks that continue from the values of `clocks`."""
+    call_kernel(Call.UNSHARE, CLONE_NEWTIME)
+    monotonic_ns = clocks.monotonic_ns
     # An offset is relative to the initial namespace. The new one has inherited the caller's.
     lines = procfs.read_file("/proc/self/timens_offsets").decode().splitlines()
     offsets = {name: int(s) * 10**9 + int(ns) for name, s, ns in map(str.split, lines)}
-    if monotonic_ns is not None and monotonic_raw_ns:
+    if clocks.monotonic_raw_ns:
         # The two clocks have one offset, and drift apart at another rate on each machine.
         drift_ns = -time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) + time.monotonic_ns()
-        monotonic_ns = max(monotonic_ns, monotonic_raw_ns + drift_ns)
+        monotonic_ns = max(monotonic_ns, clocks.monotonic_raw_ns + drift_ns)
     for name, clock, value_ns in (
         ("monotonic", time.CLOCK_MONOTONIC, monotonic_ns),
-        ("boottime", time.CLOCK_BOOTTIME, boottime_ns),
+        ("boottime", time.CLOCK_BOOTTIME, clocks.boottime_ns),
     ):
-        if value_ns is not None:
-            offset_ns = offsets[name] + value_ns - time.clock_gettime_ns(clock)
-            seconds, nanoseconds = divmod(offset_ns, 10**9)
-            procfs.write_file("/proc/self/timens_offsets", f"{clock} {seconds} {nanoseconds}")
+        offset_ns = offsets[name] + value_ns - time.clock_gettime_ns(clock)
+        seconds, nanoseconds = divmod(offset_ns, 10**9)
+        procfs.write_file("/proc/self/timens_offsets", f"{clock} {seconds} {nanoseconds}")
+    with open("/proc/self/ns/time_for_children", "rb") as namespace:
+        call_kernel(Call.SETNS, namespace.fileno(), CLONE_NEWTIME)
 
 
 def enter_other_namespaces(hostname: str) -> None:

@@ -33,6 +33,7 @@ class RetainerClient:
         """`root_directory` is that of the sandbox. `create_filter` gets `is_restored`."""
         self._channel, self._tracer = channel, tracer
         self._root_directory, self._create_filter = os.fsencode(root_directory), create_filter
+        self._confining_batch = CallBatch()
 
     def create_roots(self, requests: list[RootRequest]) -> list[RetainedRoot]:
         descriptor = open_process_descriptor(os.getpid())
@@ -40,7 +41,7 @@ class RetainerClient:
             self._send_request(CreateRoots(requests), [descriptor])
         finally:
             os.close(descriptor)
-        batch = self._create_confining_batch()
+        batch = self.prepare_confinement()
         if not (mappings := self._receive_reply()):
             if any(os.path.exists(f"/proc/{request.pid}") for request in requests):
                 raise ProcessLookupError("a restored process was killed during its creation")
@@ -66,8 +67,10 @@ class RetainerClient:
         except EOFError:  # The retainers have ended with the fork server.
             return []
 
-    def _create_confining_batch(self) -> CallBatch:
-        batch = CallBatch()
+    def prepare_confinement(self) -> CallBatch:
+        """Return the calls with which a root completes its entry into the sandbox."""
+        if (batch := self._confining_batch).table:
+            return batch
         add_namespace_calls(batch, os.getpid(), namespaces.OTHER_NAMESPACES)
         batch.add_call(Call.CHROOT, self._root_directory)
         batch.add_call(Call.CHDIR, b"/")

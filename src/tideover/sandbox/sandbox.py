@@ -22,6 +22,7 @@ from typing import NamedTuple, NoReturn
 
 from tideover.errors import ConfigurationError, ProgramError
 from tideover.filesystem.device import FuseDescriptors
+from tideover.image.records import Clocks
 from tideover.sandbox import allowlist, confinement, isolation, mounts, namespaces
 from tideover.sandbox.retainer_client import RetainerClient
 from tideover.sandbox.retainers import RetainerFactory
@@ -71,6 +72,16 @@ class Sandbox:
             )
         self.file_digests = retainers.factory.file_digests if retainers else {}
         self._shared_digest_count = len(self.file_digests)
+
+    def prepare_restore(self) -> None:
+        """Do what needs no image."""
+        if self.retainers:
+            self.retainers.prepare_confinement()
+
+    def continue_clocks(self, clocks: Clocks) -> None:
+        """Call before any process is created, and before the supervisor has kept any time."""
+        with _explain_failure():
+            namespaces.continue_clocks(clocks)
 
     def share_file_digests(self) -> None:
         """Give the new `file_digests` to the node's later sandboxes."""
@@ -158,9 +169,7 @@ def enter_sandbox(
             call_kernel(Call.SETNS, retainers.factory.user_namespace, 0)
         elif namespaces.needs_user_namespace():
             namespaces.enter_user_namespace()
-        namespaces.prepare_child_namespaces(
-            settings.monotonic_ns, settings.boottime_ns, settings.monotonic_raw_ns
-        )
+        namespaces.prepare_child_namespaces()
         if run_file_server is not None:
             fuse_descriptor = os.open(mounts.FUSE_DEVICE, os.O_RDWR)
     exit_reader, exit_writer = os.pipe()

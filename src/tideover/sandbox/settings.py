@@ -29,9 +29,6 @@ class SandboxSettings(msgspec.Struct, frozen=True, kw_only=True):
         writable_directories: The file server's shared and private directories, which stay writable
             below a read-only one. Without a file server, they are the host's own.
         hidden_paths: These do not exist below a read-only directory. The file server hides others.
-        monotonic_ns: The value from which CLOCK_MONOTONIC continues, or None for the host's.
-        boottime_ns: Likewise, for CLOCK_BOOTTIME.
-        monotonic_raw_ns: The least value from which CLOCK_MONOTONIC_RAW continues.
     """
 
     mount_directory: str
@@ -39,9 +36,6 @@ class SandboxSettings(msgspec.Struct, frozen=True, kw_only=True):
     read_only_directories: tuple[str, ...] = ()
     writable_directories: tuple[str, ...] = ()
     hidden_paths: tuple[str, ...] = ()
-    monotonic_ns: int | None = None
-    boottime_ns: int | None = None
-    monotonic_raw_ns: int = 0
 
 
 @functools.cache

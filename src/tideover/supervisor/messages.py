@@ -61,17 +61,27 @@ class Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
 
 class Start(Message, frozen=True):
-    """The first message. Descriptors: the shared words and the file server's channel.
+    """Create the sandbox. Descriptors: the shared words and the file server's channel.
 
-    With a `checkpoint_id` it is answered by `Restored`, and these descriptors follow: a channel for
-    `PagesMissing`, the ranks' pieces, whose sizes are `byte_counts`, and those of a `PageFiles`.
-    That lacks pages only if the bundle `is_partial`.
+    It is the first message, and `Launch` or `Restore` is the second.
     """
 
     settings: GroupSettings
-    checkpoint_id: str | None = None
-    byte_counts: tuple[int, ...] = ()
-    is_partial: bool = False
+
+
+class Launch(Message, frozen=True):
+    """The ranks start from their commands, at the first `Proceed` that the limit permits."""
+
+
+class Restore(Message, frozen=True):
+    """Descriptors: a channel for `PagesMissing`, the ranks' pieces, and those of a `PageFiles`.
+
+    That lacks pages only if the bundle `is_partial`. Answered by `Restored`.
+    """
+
+    checkpoint_id: str
+    byte_counts: tuple[int, ...]
+    is_partial: bool
 
 
 class PagesMissing(Message, frozen=True):
@@ -284,6 +294,8 @@ class Failed(Message, frozen=True):
 
 ToSupervisor = (
     Start
+    | Launch
+    | Restore
     | Proceed
     | Freeze
     | PauseLinks

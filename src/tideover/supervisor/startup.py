@@ -13,8 +13,7 @@ from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.filesystem.server import run_file_server
 from tideover.image import read_clocks
 from tideover.mpi.settings import MpiSettings
-from tideover.paging.library import load_library
-from tideover.sandbox.sandbox import RetainerAccess, enter_sandbox
+from tideover.sandbox.sandbox import RetainerAccess, Sandbox, enter_sandbox
 from tideover.sandbox.settings import RUNTIME_DIRECTORY, SandboxSettings, list_read_only_directories
 from tideover.supervisor import messages
 from tideover.supervisor.pieces import GroupReader, GroupState
@@ -26,31 +25,40 @@ from tideover.support.channel import receive_message, send_message
 
 def run_group(channel: socket.socket, retainers: RetainerAccess) -> NoReturn:
     """Become the keeper of a sandbox, whose first process serves the agent on `channel`."""
-    try:
-        start, descriptors = receive_message(channel, decoder)
-    except EOFError:
-        os._exit(0)
+    start, (words_descriptor, server_descriptor) = _receive(channel)
     assert isinstance(start, messages.Start)
+    request = None
     try:
-        _run_sandbox(channel, retainers, start, *descriptors)
+        sandbox = _enter_sandbox(channel, retainers, start, words_descriptor, server_descriptor)
+        sandbox.prepare_restore()
+        request, descriptors = _receive(channel)
+        restore = request if isinstance(request, messages.Restore) else None
+        _run_supervisor(channel, start.settings, sandbox, words_descriptor, restore, descriptors)
     except CorruptDataError as error:
         send_message(channel, messages.Restored(0, str(error)))
     except ConfigurationError as error:
+        if request is None:  # The agent expects no event before it uses the sandbox.
+            _receive(channel)
         send_message(channel, messages.Failed("error", str(error)))
     while channel.recv(1):  # The agent ends the sandbox.
         pass
     os._exit(1)
 
 
-def _run_sandbox(
+def _receive(channel: socket.socket) -> tuple[messages.ToSupervisor, list[int]]:
+    try:
+        return receive_message(channel, decoder)
+    except EOFError:
+        os._exit(0)
+
+
+def _enter_sandbox(
     channel: socket.socket,
     retainers: RetainerAccess,
     start: messages.Start,
     words_descriptor: int,
     server_descriptor: int,
-    *load_descriptors: int,
-) -> NoReturn:
-    page_channel, *piece_descriptors = load_descriptors or [-1]
+) -> Sandbox:
     settings = start.settings
     files = replace(settings.files, read_only_directories=list_read_only_directories())
     os.makedirs(settings.mount_directory, exist_ok=True)
@@ -66,37 +74,38 @@ def _run_sandbox(
         ),
         hidden_paths=files.hidden_paths,
     )
+    return enter_sandbox(
+        sandbox_settings,
+        lambda fuse_descriptors: run_file_server(files, fuse_descriptors, server_descriptor),
+        kept_descriptors=(channel.fileno(), words_descriptor),
+        server_descriptors=(server_descriptor,),
+        retainers=retainers,
+    )
+
+
+def _run_supervisor(
+    channel: socket.socket,
+    settings: messages.GroupSettings,
+    sandbox: Sandbox,
+    words_descriptor: int,
+    restore: messages.Restore | None,
+    descriptors: list[int],
+) -> NoReturn:
     state = GroupState(
         is_launched=False,
         first_runtime_descriptor=get_first_runtime_descriptor(),
         steps=(0,) * len(settings.commands),
         line_positions=(LinePosition(),) * len(settings.commands),
     )
-
-    def open_pieces(checkpoint_id: str) -> GroupReader:
-        return GroupReader(settings, checkpoint_id, piece_descriptors, start.byte_counts)
-
-    if start.checkpoint_id is not None:
-        reader = open_pieces(start.checkpoint_id)
+    reader = request_pages = None
+    if restore is not None:
+        reader = GroupReader(settings, restore.checkpoint_id, descriptors[1:], restore.byte_counts)
+        if restore.is_partial:
+            request_pages = functools.partial(_request_pages, descriptors[0])
         if (state := reader.state).is_launched:
-            clocks = read_clocks(reader.get_section("image"))
-            sandbox_settings = replace(
-                sandbox_settings,
-                monotonic_ns=clocks.monotonic_ns,
-                boottime_ns=clocks.boottime_ns,
-                monotonic_raw_ns=clocks.monotonic_raw_ns,
-            )
+            sandbox.continue_clocks(read_clocks(reader.get_section("image")))
         else:
             state = replace(state, first_runtime_descriptor=get_first_runtime_descriptor())
-        del reader  # The keeper and the file server must not keep the agent's buffers mapped.
-    load_library()
-    sandbox = enter_sandbox(
-        sandbox_settings,
-        lambda fuse_descriptors: run_file_server(files, fuse_descriptors, server_descriptor),
-        kept_descriptors=(channel.fileno(), words_descriptor, *load_descriptors),
-        server_descriptors=(server_descriptor,),
-        retainers=retainers,
-    )
     mpi_settings = MpiSettings(
         rank_count=settings.rank_count,
         first_rank=settings.first_rank,
@@ -110,12 +119,10 @@ def _run_sandbox(
     )
     supervisor = Supervisor(channel, settings, state, sandbox, mpi_settings)
     with supervisor.reporting_failures():
-        if start.checkpoint_id is not None:
-            request_pages = (
-                functools.partial(_request_pages, page_channel) if start.is_partial else None
-            )
-            supervisor.restore(open_pieces(start.checkpoint_id), request_pages)
-        for descriptor in load_descriptors:
+        if reader is not None:
+            supervisor.restore(reader, request_pages)
+        del reader  # It maps the agent's buffers.
+        for descriptor in descriptors:
             os.close(descriptor)
         supervisor.serve()
 

@@ -55,21 +55,21 @@ class FileService:
         # By group and direction. With them, only the loss of a node or a link ends a connection.
         self._connections: dict[tuple[int, bool], socket.socket] = {}
 
-    def start_server(
-        self, piece: tuple[Buffer, int] | None, checkpoint_id: str = ""
-    ) -> tuple[FileServerSettings, int]:
-        """Return a new server's settings, and its end of the channel, which the caller closes.
-
-        `piece` is the files' piece of `checkpoint_id`. It is read until `wait_until_ready` ends.
-        """
+    def start_server(self) -> tuple[FileServerSettings, int]:
+        """Return a new server's settings, and its end of the channel, which the caller closes."""
         self.close()
         self._link = link = ServerLink(self._context, self._requests, self._handle_event)
+        self._load_result = None
+        return self._settings, link.server_descriptor
+
+    def load(self, piece: tuple[Buffer, int] | None, checkpoint_id: str = "") -> None:
+        """`piece` is the files' piece of `checkpoint_id`, and is read until `wait_until_ready`."""
+        assert self._link is not None
         if piece is None:
-            self._load_result = link.call(messages.Load())
+            self._load_result = self._link.call(messages.Load())
         else:
             load = messages.Load(self._create_label(checkpoint_id), piece[1])
-            self._load_result = link.call(load, [piece[0].descriptor])
-        return self._settings, link.server_descriptor
+            self._load_result = self._link.call(load, [piece[0].descriptor])
 
     async def wait_until_ready(self) -> None:
         """Raise `CorruptDataError` for a bad piece, and `ConnectionError` if the server ends."""

@@ -85,7 +85,7 @@ class Incarnation:
         return future
 
     async def supply_stdin(self, context: NodeContext) -> None:
-        """Give the supervisor the job's piped input. Start this in the turn that sends `Start`."""
+        """Give the supervisor the job's piped input. Start this with `Launch` or `Restore`."""
         piped = await fetch_stdin(context)
         with open(create_memory_file("tideover-stdin"), "wb") as file:
             await run_in_thread(file.write, piped.data)

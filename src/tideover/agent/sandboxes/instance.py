@@ -8,7 +8,6 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Literal
 
-from tideover.agent.cache.buffers import Buffer
 from tideover.agent.cache.bundles import Bundle
 from tideover.agent.cache.partial_fetch import PartialFetch
 from tideover.agent.context import NodeContext
@@ -77,11 +76,12 @@ class SandboxInstance:
         self._generation = NO_EPOCH  # The last one that the ranks have run in.
         self._incarnation: Incarnation | None = None
         self._ended_incarnation: Incarnation | None = None
-        self._next_incarnation: Incarnation | None = None  # Its keeper waits for `Start`.
+        self._next_incarnation: Incarnation | None = None  # It waits for `Launch` or `Restore`.
         self._is_stopped = self._has_failed = False
         self._block_count, self._sampled_word, self._active_at = 0, 0, time.monotonic()
         self._load_task: asyncio.Task[None] | None = None
         self._pull: PartialFetch | None = None
+        self._start_sandbox()
         asyncio.get_running_loop().call_soon(self._submit, events.InstanceReady(self.instance_id))
 
     @property
@@ -187,9 +187,8 @@ class SandboxInstance:
 
     def _resume(self, generation: Epoch) -> None:
         if self._incarnation is None:
-            settings, file_channel = self._prepare_incarnation(None, "")
-            self._send(messages.Start(settings), [self.limit.descriptor, file_channel])
-            os.close(file_channel)
+            self._use_sandbox().send(messages.Launch())
+            self.files.load(None)
         if generation != self.links.generation:
             self.links.attach(generation, [])
             self.files.attach(generation)
@@ -199,25 +198,27 @@ class SandboxInstance:
         self.cuts.resume()
         self._report_end()
 
-    def _prepare_incarnation(
-        self, file_piece: tuple[Buffer, int] | None, checkpoint_id: str
-    ) -> tuple[messages.GroupSettings, int]:
-        """Start a supervisor. Return its settings, and the file server's end of its channel."""
-        file_settings, file_channel = self.files.start_server(file_piece, checkpoint_id)
-        settings = create_group_settings(self._context, self.group, self._directory, file_settings)
-        self._incarnation = incarnation = self._fork_keeper()
-        self._next_incarnation = None
-        incarnation.exit_code.add_done_callback(lambda _: self._handle_exit(incarnation))
-        if self.group == 0 and settings.stdin_path is None:
-            task = self._context.tasks.start(incarnation.supply_stdin(self._context))
-            incarnation.exit_code.add_done_callback(lambda _: task.cancel())
-        return settings, file_channel
-
-    def _fork_keeper(self) -> Incarnation:
+    def _start_sandbox(self) -> Incarnation:
+        """Return the sandbox for the next launch or load, which is started ahead of either."""
         incarnation = self._next_incarnation
         if incarnation is None or incarnation.exit_code.done():
+            file_settings, file_channel = self.files.start_server()
+            settings = create_group_settings(
+                self._context, self.group, self._directory, file_settings
+            )
             incarnation = Incarnation(self._fork_server, self.instance_id, self._handle_event)
+            incarnation.send(messages.Start(settings), [self.limit.descriptor, file_channel])
+            os.close(file_channel)
         self._next_incarnation = incarnation
+        return incarnation
+
+    def _use_sandbox(self) -> Incarnation:
+        self._incarnation = incarnation = self._start_sandbox()
+        self._next_incarnation = None
+        incarnation.exit_code.add_done_callback(lambda _: self._handle_exit(incarnation))
+        if self.group == 0 and self._context.settings.has_piped_stdin:
+            task = self._context.tasks.start(incarnation.supply_stdin(self._context))
+            incarnation.exit_code.add_done_callback(lambda _: task.cancel())
         return incarnation
 
     def _end_incarnation(self) -> None:
@@ -234,9 +235,9 @@ class SandboxInstance:
         self.link_pause.end()
 
     def prepare_load(self) -> None:
-        """End the sandbox. The fork server then hashes the ranks' memory until `load` uses it."""
+        """Replace the sandbox by an empty one. The fork server hashes the memory meanwhile."""
         self._end_incarnation()
-        self._fork_keeper()
+        self._start_sandbox()
 
     def _start_load(self, key: BundleKey, source: Source | None) -> None:
         context = self._context
@@ -269,16 +270,11 @@ class SandboxInstance:
         load = BundleLoad(self._context.cache, bundle, supply_pages)
         try:
             await load.verify_pieces()
-            async with load.open_pages(len(self.ranks)) as load_descriptors:
+            async with load.open_pages(len(self.ranks)) as descriptors:
                 await self._reset_ranks()
-                file_piece = bundle.buffers[-1], bundle.byte_counts[-1]
-                settings, file_channel = self._prepare_incarnation(file_piece, bundle.key[0])
-                assert self._incarnation is not None
-                descriptors = [self.limit.descriptor, file_channel, *load_descriptors]
-                reply = self._incarnation.call(
-                    load.create_request(settings), messages.Restored, descriptors
-                )
-                os.close(file_channel)
+                incarnation, request = self._use_sandbox(), load.create_request(len(self.ranks))
+                self.files.load((bundle.buffers[-1], bundle.byte_counts[-1]), bundle.key[0])
+                reply = incarnation.call(request, messages.Restored, descriptors)
                 restored = await load.wait_for_restore(reply, self.files)
         except (CorruptDataError, PageSupplyError) as error:
             self._end_incarnation()
@@ -352,6 +348,7 @@ class SandboxInstance:
         self._fork_server.release_instance(self.instance_id)
         if self._next_incarnation:
             self._next_incarnation.kill()
+            await self._next_incarnation.exit_code
         if self._ended_incarnation:
             await self._ended_incarnation.exit_code
         self.files.close()

@@ -51,7 +51,7 @@ class BundleLoad:
 
     @contextlib.asynccontextmanager
     async def open_pages(self, rank_count: int) -> AsyncIterator[list[int]]:
-        """Yield the descriptors of `Start` that describe the bundle, and supply missing pages."""
+        """Yield the descriptors of `Restore`, and supply missing pages."""
         await prepare_load(self._cache, self._bundle)
         agent_end, supervisor_end = create_socket_pair()
         self._channel = AsyncChannel(agent_end, _decoder, self._requests.put_nowait)
@@ -62,10 +62,9 @@ class BundleLoad:
                 pieces = [buffer.descriptor for buffer in self._bundle.buffers[:rank_count]]
                 yield [supervisor_end.fileno(), *pieces, *store_descriptors]
 
-    def create_request(self, settings: messages.GroupSettings) -> messages.Start:
-        byte_counts = tuple(self._bundle.byte_counts[: len(settings.commands)])
-        is_partial = self._supply_pages is not None
-        return messages.Start(settings, self._bundle.key[0], byte_counts, is_partial)
+    def create_request(self, rank_count: int) -> messages.Restore:
+        byte_counts = tuple(self._bundle.byte_counts[:rank_count])
+        return messages.Restore(self._bundle.key[0], byte_counts, self._supply_pages is not None)
 
     async def wait_for_restore(
         self, reply: Awaitable[messages.Restored], files: FileService
