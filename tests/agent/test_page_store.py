@@ -20,7 +20,7 @@ from tests.agent.caches import (
 from tideover.agent.cache.buffers import CacheTruncatedError
 from tideover.agent.cache.page_index import PageIndex
 from tideover.agent.cache.spill import prepare_capture, shrink_cache
-from tideover.paging.slots import DISK_SLOT, PAGE_BYTES
+from tideover.paging.slots import DISK_SLOT, MIN_PACKED, PAGE_BYTES, SLOT_MASK
 from tideover.protocol import events
 
 STATIC_COUNT = CHANGED_COUNT = 1000
@@ -153,6 +153,60 @@ def test_shrinking_cache_moves_the_pages_of_an_unfinished_fetch(tmp_path):
         await shrink_cache(cache)
         assert cache.pool.page_memory_bytes == 0
         assert await read_pages(cache, bundle) == [create_state(1)]
+
+    asyncio.run(run())
+
+
+def create_compressible_pages(page_count):
+    """Repetitions of every period and length, between random bytes."""
+    generator, pages = random.Random(page_count), []
+    for _ in range(page_count):
+        page, max_length = b"", generator.choice([4, 20, 300, 3000])
+        while len(page) < PAGE_BYTES:
+            literals = generator.randbytes(generator.randrange(1, max_length))
+            page += (literals * 5000)[: generator.randrange(8 * max_length)]
+        pages.append(page[:PAGE_BYTES])
+    return b"".join(pages)
+
+
+def test_node_without_a_disk_compresses_its_static_pages_to_make_room(tmp_path):
+    cache, static = (
+        create_context(tmp_path, 4000 * PAGE_BYTES).cache,
+        create_compressible_pages(2000),
+    )
+    cache.local_groups, cache.pool.has_disk = {0}, False
+
+    async def run():
+        for step in range(1, 4):
+            content = static + create_pages(range(step * 1000, (step + 1) * 1000))
+            bundle = await capture_pages(cache, (str(step), 0), content)
+            cache.release((str(step - 1), 0))
+            await prepare_capture(cache)
+            assert await read_pages(cache, bundle) == [content]
+        assert count_used_slots(cache) < 2400
+        cache.pool.has_disk = True
+        for budget_pages in (2600, 600, 0):
+            cache.pool.memory_budget_bytes = budget_pages * PAGE_BYTES
+            await shrink_cache(cache)
+            assert cache.pool.page_memory_bytes <= budget_pages * PAGE_BYTES
+            assert await read_pages(cache, cache.bundles[bundle.key]) == [content]
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("byte", [b"\0", b"\x1f", b"\xf0", b"\xff"])
+def test_damaged_compressed_pages_are_found(tmp_path, byte):
+    cache = create_context(tmp_path).cache
+    store = cache.page_store
+
+    async def run():
+        bundle = await capture_pages(cache, ("a", 0), create_compressible_pages(300))
+        store.compress_pages(bundle.pages.ids[0])
+        assert await cache.verify(bundle)
+        locations = store.index.get_locations(bundle.pages.ids[0])
+        for slot in np.unique(locations[locations >= MIN_PACKED] & SLOT_MASK):
+            os.pwrite(store.descriptors[0], byte * 2000, slot * PAGE_BYTES + slot % 50)
+        assert not await cache.verify(bundle)
 
     asyncio.run(run())
 

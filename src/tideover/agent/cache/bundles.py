@@ -85,6 +85,7 @@ class BundleCache:
     Attributes:
         local_groups: The groups that have an instance on this node.
         incoming_bytes: The room that each running fetch of another node's bundle still needs.
+        refused_bytes: That of the last such fetch, if it found no room.
         leftovers: By group, the pages of a fetch that has ended early, and the time of that.
         active_at: When the last capture or transfer between nodes ended.
     """
@@ -103,7 +104,7 @@ class BundleCache:
         self.incoming_bytes: dict[object, int] = {}
         self.leftovers: dict[int, tuple[BundlePages, float]] = {}
         self.stagings: dict[Staging, asyncio.Event] = {}
-        self.transfer_count = 0
+        self.transfer_count = self.refused_bytes = 0
         self.active_at = 0.0
         self.balance_lock = asyncio.Lock()
         self._submit = submit

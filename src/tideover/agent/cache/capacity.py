@@ -54,9 +54,19 @@ def belongs_on_disk(context: NodeContext, group: int, byte_counts: Sequence[int]
 
 def estimate_capture_pages(cache: BundleCache) -> int:
     """Return how many pages the next captures of this node's ranks will probably copy."""
+    return _estimate_new_pages(cache, cache.local_groups)
+
+
+def estimate_replica_pages(cache: BundleCache) -> int:
+    """Like `estimate_capture_pages`, for the other groups that this node holds or has refused."""
+    groups = {group for _, group in cache.bundles} - cache.local_groups
+    return max(_estimate_new_pages(cache, groups), cache.refused_bytes // PAGE_BYTES)
+
+
+def _estimate_new_pages(cache: BundleCache, groups: set[int]) -> int:
     page_count = 0
-    for bundle in filter(None, map(cache.find_newest, cache.local_groups)):
-        total_count = sum(entry.page_count for entry in bundle.entries.result())
+    for bundle in filter(None, map(cache.find_newest, groups)):
+        total_count = bundle.pages.state_bytes // PAGE_BYTES
         if (changed_count := bundle.pages.changed_count) is not None:
             total_count = min(total_count, int(CHANGE_MARGIN * changed_count))
         page_count += total_count
@@ -89,7 +99,9 @@ def check_replica_room(context: NodeContext, fetch: object, group: int, byte_cou
     elif min(own_counts) < OWN_BUNDLE_COUNT:  # Otherwise the release of one frees that room.
         required_bytes += estimate_capture_pages(cache) * PAGE_BYTES
     excess_bytes = required_bytes - cache.pool.memory_budget_bytes
-    if excess_bytes > 0 and excess_bytes > cache.pool.disk_budget_bytes:
+    is_refused = excess_bytes > 0 and excess_bytes > cache.pool.disk_budget_bytes
+    cache.refused_bytes = byte_count * is_refused
+    if is_refused:
         raise CacheError(
             f"a copy of {format_size(byte_count)} would leave the piece cache no room for this "
             "node's own checkpoints; see --cache-memory and --cache-directory"

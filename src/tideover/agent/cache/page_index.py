@@ -34,6 +34,7 @@ _ID_ARRAY_TYPES: dict[str, Any] = {
     "locations": np.int64,
     "reference_counts": np.int32,
     "shared_flags": np.bool_,
+    "tried_flags": np.bool_,
     "free_ids": np.int32,
 }
 
@@ -153,6 +154,16 @@ class PageIndex:
         """Return which pages have had more than one reference."""
         with self._lock:
             return self._arrays["shared_flags"].take(ids)
+
+    def select_untried(self, ids: PageIds) -> PageIds:
+        """Return those of `ids` that `mark_tried` has not had."""
+        with self._lock:
+            return ids[~self._arrays["tried_flags"].take(ids)]
+
+    def mark_tried(self, ids: PageIds) -> None:
+        """Note that another compression of the pages would gain nothing."""
+        with self._lock:
+            self._arrays["tried_flags"][ids] = True
 
     def select_distinct(
         self, id_arrays: Iterable[PageIds], *, is_missing_only: bool = False

@@ -33,7 +33,7 @@ from tideover.agent.cache.page_index import (
 )
 from tideover.errors import CorruptDataError
 from tideover.paging.kernel import store_io
-from tideover.paging.slots import DISK_SLOT, MISSING, PAGE_BYTES
+from tideover.paging.slots import DISK_SLOT, MIN_PACKED, MISSING, PAGE_BYTES, SLOT_MASK
 from tideover.support.alignment import round_up
 from tideover.support.libc import create_memory_file, get_address
 from tideover.support.units import format_size
@@ -51,6 +51,10 @@ def create_scratch(page_count: int = store_io.SCRATCH_PAGES) -> memoryview:
     """Return a buffer that is aligned for direct I/O."""
     memory = np.empty((page_count + 1) * PAGE_BYTES, np.uint8)  # A new mapping would fault.
     return memory[-memory.ctypes.data % PAGE_BYTES :][: page_count * PAGE_BYTES].data
+
+
+def _list_addresses(buffer: memoryview, page_count: int) -> Locations:
+    return get_address(buffer) + PAGE_BYTES * np.arange(page_count)
 
 
 class PageStore:
@@ -104,7 +108,9 @@ class PageStore:
                 f"a file of the piece cache has {size} bytes, expected {expected_size}"
             )
 
-    def take_slots(self, page_count: int, *, may_use_memory: bool = True) -> Extents:
+    def take_slots(
+        self, page_count: int, *, may_use_memory: bool = True, may_use_disk: bool = True
+    ) -> Extents:
         """Allocate `page_count` slots, or as many as there is room for, first in memory."""
         index, parts = self.index, [np.empty((0, 2), np.uint32)]
         index.collect_garbage()
@@ -119,7 +125,7 @@ class PageStore:
             (index.memory, MIN_MEMORY_RUN_PAGES, self.grow_memory),
             (index.disk, MIN_DISK_RUN_PAGES, self._grow_disk),
         ]
-        for tier, min_run_pages, grow in tiers[not may_use_memory :]:
+        for tier, min_run_pages, grow in tiers[not may_use_memory : 1 + may_use_disk]:
             while missing_count := count_missing(tier):
                 parts.append(index.take_extents(tier, missing_count, min_run_pages))
                 if (missing_count := count_missing(tier)) and not grow(missing_count):
@@ -128,9 +134,9 @@ class PageStore:
         return np.concatenate(parts)
 
     @contextlib.contextmanager
-    def allocate_slots(self, count: int, *, may_use_memory: bool = True) -> Iterator[Locations]:
-        """Yield `count` slots, or raise `CacheError`. Those that get no page are freed."""
-        extents = self.take_slots(count, may_use_memory=may_use_memory)
+    def allocate_slots(self, count: int, **options: bool) -> Iterator[Locations]:
+        """Yield the slots of `take_slots`, or raise `CacheError`. Those that get no page are freed."""
+        extents = self.take_slots(count, **options)
         try:
             if missing_count := count - count_slots(extents):
                 raise self.create_room_error(missing_count)
@@ -232,6 +238,29 @@ class PageStore:
                 self.index.move_pages(ids[indices], old, slots)
         return len(old)
 
+    def compress_pages(self, ids: PageIds) -> None:
+        """Compress the untried pages in memory. Raise `CacheError` if it has no free slot."""
+        with self.index.hold_locations():
+            ids = self.index.select_untried(ids[self.index.select_distinct([ids])[0]])
+            locations = self.index.get_locations(ids)
+            is_plain = (locations >= 0) & (locations < DISK_SLOT)
+            self._pack_pages(ids[is_plain], locations[is_plain])
+
+    def move_compressed_pages(self, ids: PageIds, first_slot: int) -> None:
+        """Like `move_pages`. They are expanded if the memory has no room for them."""
+        with self.index.hold_locations():
+            ids = ids[self.index.select_distinct([ids])[0]]
+            old = self.index.get_locations(ids)
+            is_moved = (old >= MIN_PACKED) & (old & SLOT_MASK >= first_slot)
+            try:
+                self._pack_pages(ids[is_moved], old[is_moved])
+            except CacheError:
+                for batch_ids, batch_old, pages in self._read_batches(ids[is_moved], old[is_moved]):
+                    with self.allocate_slots(len(batch_ids)) as slots:
+                        self._write_slots(_list_addresses(pages, len(slots)), slots)
+                        self._sync_slots(slots)
+                        self.index.move_pages(batch_ids, batch_old, slots)
+
     def verify_pages(self, ids: PageIds, digests: Digests) -> bool:
         """Return whether all pages are here and have their digests. Drop those that do not."""
         is_invalid, scratch = np.empty(len(ids), np.bool_), create_scratch()
@@ -264,6 +293,31 @@ class PageStore:
         if result:
             with convert_write_errors() if result > 0 else contextlib.nullcontext():
                 raise OSError(abs(result), os.strerror(abs(result)))
+
+    def _read_batches(
+        self, ids: PageIds, locations: Locations
+    ) -> Iterator[tuple[PageIds, Locations, memoryview]]:
+        """Skip a batch that cannot be read. A load or a scrub reports it."""
+        pages, size = create_scratch(), store_io.SCRATCH_PAGES
+        for start in range(0, len(ids), size):
+            batch = locations[start : start + size]
+            if not call_native(
+                store_io.read_pages, self._files, batch, len(batch), get_address(pages)
+            ):
+                yield ids[start : start + size], batch, pages
+
+    def _pack_pages(self, ids: PageIds, locations: Locations) -> None:
+        packed = create_scratch()
+        for batch_ids, old, pages in self._read_batches(ids, locations):
+            new = np.empty(len(old), np.int64)
+            arguments = (get_address(pages), len(old), get_address(packed), new)
+            slot_count = call_native(store_io.pack_pages, *arguments)
+            with self.allocate_slots(slot_count, may_use_disk=False) as slots:
+                self._write_slots(_list_addresses(packed, slot_count), slots)
+                is_packed = new != MISSING
+                new = new[is_packed] & ~SLOT_MASK | slots[new[is_packed] & SLOT_MASK]
+                self.index.move_pages(batch_ids[is_packed], old[is_packed], new)
+            self.index.mark_tried(batch_ids)
 
     def _sync_slots(self, slots: Locations) -> None:
         """Do not let other bundles share a page whose write the kernel has only buffered."""

@@ -1,4 +1,4 @@
-"""Moves pages and pieces to disk, so that captures stay in memory and the ranks have their own."""
+"""Makes room in memory for the captures and the ranks: by the disk, or else by compression."""
 
 import asyncio
 import contextlib
@@ -14,6 +14,7 @@ from tideover.agent.cache.capacity import (
     count_cached_copies,
     count_pinned_copies,
     estimate_capture_pages,
+    estimate_replica_pages,
 )
 from tideover.agent.cache.page_index import PageIds
 from tideover.agent.cache.page_store import PageStore
@@ -25,7 +26,7 @@ from tideover.support.alignment import round_up
 from tideover.support.tasks import run_in_thread
 
 LEFTOVER_SECONDS = 30.0
-MOVED_BATCH_PAGES = 16384
+MOVED_BATCH_PAGES, COMPRESSED_BATCH_PAGES = 16384, 1024
 # With this many times its ranks' size available, a load does not wait for a measurement.
 AMPLE_MEMORY_FACTOR = 2
 # A transfer holds the slots that it uses, so a load may have to wait for it.
@@ -61,6 +62,7 @@ async def prepare_capture(cache: BundleCache) -> None:
             await _spill_pages(cache, page_count)
         elif store.index.disk.free_count > 2 * store.index.disk.state.used_count:
             await run_in_thread(store.trim_disk, cache.pool.own_bundle_bytes // PAGE_BYTES)
+        await _compress_pages(cache, page_count + estimate_replica_pages(cache))
         if not cache.stagings:
             newest = filter(None, map(cache.find_newest, cache.local_groups))
             await cache.reserve_slots(sum(len(ids) for item in newest for ids in item.pages.ids))
@@ -90,6 +92,7 @@ async def shrink_cache(cache: BundleCache) -> None:
     async with cache.balance_lock:
         await run_in_thread(pool.free_excess_buffers)
         if store.index.memory.slot_count > (slot_count := store.max_memory_slots):
+            await _compress_pages(cache, 0)
             await run_in_thread(store.index.limit_slots, store.index.memory, slot_count)
             await _spill_pages(cache, 0)
             for pages in list(store.index.holders):
@@ -137,7 +140,36 @@ async def _spill_pages(cache: BundleCache, room_slots: int) -> None:
     await run_in_thread(index.collect_garbage)
 
 
+async def _compress_pages(cache: BundleCache, room_slots: int) -> None:
+    """Compress pages, static ones first, until the memory and the disk have `room_slots`.
+
+    It takes several copies' time on the ranks' cores, and a write to the disk takes none.
+    """
+    store, index, pool = cache.page_store, cache.page_store.index, cache.pool
+
+    def is_short() -> bool:
+        disk_slots = index.disk.free_count + (pool.disk_budget_bytes - pool.disk_bytes) / PAGE_BYTES
+        memory_slots = store.memory_room_slots + index.count_retired_slots()
+        return memory_slots + (disk_slots if pool.has_disk else 0) < room_slots
+
+    def compress_batch(ids: PageIds, *, is_static_only: bool) -> bool:
+        if is_short():
+            with contextlib.suppress(CacheError):
+                store.compress_pages(ids[index.get_shared_flags(ids)] if is_static_only else ids)
+            index.collect_garbage()
+        return True
+
+    for is_static_only in (True, False):
+        for key in [bundle.key for bundle in cache.list_complete()]:
+            if is_short() and (bundle := cache.bundles.get(key)) and bundle.entries.done():
+                with cache.unpinning(cache.pin(key)):
+                    batches = list(bundle.pages.iterate_ids(COMPRESSED_BATCH_PAGES))
+                    compress = functools.partial(compress_batch, is_static_only=is_static_only)
+                    await cache.run_evenly(compress, batches)
+
+
 def _vacate_slots(store: PageStore, ids: PageIds, first_slot: int) -> bool:
+    store.move_compressed_pages(ids, first_slot)
     store.move_pages(ids, first_slot, len(ids), may_use_memory=True)
     return True
 

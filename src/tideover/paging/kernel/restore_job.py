@@ -15,6 +15,7 @@ from tideover.native.functions import (
 )
 from tideover.native.structures import Array, Int64Array, Structure, UInt8, get_fields, get_size
 from tideover.paging.kernel.capture_writer import NO_INDEX, IndexArray
+from tideover.paging.kernel.compression import Bytes, expand_page
 from tideover.paging.kernel.hashing import (
     DIGEST_BYTES,
     PAGE_BYTES,
@@ -22,8 +23,8 @@ from tideover.paging.kernel.hashing import (
     hash_page,
     is_same_digest,
 )
-from tideover.paging.kernel.store_io import transfer_all
-from tideover.paging.slots import DISK_SLOT, MISSING, SLOT_MASK, ZEROS
+from tideover.paging.kernel.store_io import get_packed_offset, transfer_all
+from tideover.paging.slots import DISK_SLOT, MIN_PACKED, MISSING, SIZE_SHIFT, SLOT_MASK, ZEROS
 from tideover.support.call_numbers import Call
 
 # What a run's pages hold. Any other value is the address of their digests from `survey_pages`.
@@ -150,6 +151,20 @@ def _finish_read(job: RestoreJob, read: Read) -> None:
 
 
 @native
+def _expand_page(job: RestoreJob, location: int, address: int, index: int) -> None:
+    buffer, size = Bytes(allocate_on_stack(PAGE_BYTES)), (location >> SIZE_SHIFT) % PAGE_BYTES
+    error = transfer_all(_PREAD64, MEMORY_DESCRIPTOR, buffer, size, get_packed_offset(location))
+    digest = Digest(allocate_on_stack(DIGEST_BYTES))
+    if not error:
+        expand_page(buffer, size, Bytes(address))
+        hash_page(address, digest)
+        if not is_same_digest(digest, Digest(job.digests + index * DIGEST_BYTES)):
+            error = -_EBADMSG
+    if error:
+        job.error = error
+
+
+@native
 def _write_page(job: RestoreJob, read: Read, address: int, index: int) -> None:
     """Write the page of the digest `index`, at the latest in the next `_finish_read`."""
     descriptor, max_page_count = SECTION_DESCRIPTOR, _CACHED_PAGE_COUNT
@@ -162,6 +177,9 @@ def _write_page(job: RestoreJob, read: Read, address: int, index: int) -> None:
         if location == MISSING:
             position = add_atomically(job + _MISSING_OFFSET, 1)
             job.missing_addresses[position], job.missing_indices[position] = address, index
+            return
+        if location >= MIN_PACKED:
+            _expand_page(job, location, address, index)
             return
         descriptor, offset = MEMORY_DESCRIPTOR, (location & SLOT_MASK) * PAGE_BYTES
         if location & DISK_SLOT:

@@ -57,6 +57,7 @@ class Index(Structure):
         cells: 0, or 31 bits of a digest above its page id plus 1.
         digests: Two words for each page id.
         shared_flags: Set once a page has had a second reference, so that it is probably static.
+        tried_flags: Set once the page has been compressed, or has proved incompressible.
         id_count: The page ids that have ever been used.
     """
 
@@ -66,6 +67,7 @@ class Index(Structure):
     locations: Int64Array
     reference_counts: Int32Array
     shared_flags: FlagArray
+    tried_flags: FlagArray
     free_ids: Int32Array
     free_id_count: int
     id_count: int
@@ -112,7 +114,7 @@ def add_references(index: Index, digests: Int64Array, count: int, ids: Int32Arra
             cells[cell_index] = (low & _TAG_MASK) << 32 | (page_id + 1)
             known[2 * page_id], known[2 * page_id + 1] = low, high
             index.locations[page_id] = MISSING
-            index.shared_flags[page_id] = 0
+            index.shared_flags[page_id] = index.tried_flags[page_id] = 0
         index.reference_counts[page_id] += page_id != 0
         ids[position] = page_id
     return 0

@@ -18,9 +18,19 @@ from tideover.native.functions import (
     stream_line,
 )
 from tideover.native.structures import Int64Array, Structure
+from tideover.paging.kernel.compression import Bytes, compress_page, expand_page
 from tideover.paging.kernel.hashing import LINE_BYTES, hash_page
 from tideover.paging.kernel.store_index import FlagArray
-from tideover.paging.slots import DISK_SLOT, MISSING, PAGE_BYTES, SLOT_MASK, ZEROS
+from tideover.paging.slots import (
+    DISK_SLOT,
+    MIN_PACKED,
+    MISSING,
+    OFFSET_SHIFT,
+    PAGE_BYTES,
+    SIZE_SHIFT,
+    SLOT_MASK,
+    ZEROS,
+)
 from tideover.support.call_numbers import Call
 
 SCRATCH_PAGES = 256
@@ -29,8 +39,11 @@ _SCRATCH_VECTOR_BYTES = 16 * SCRATCH_PAGES
 _RECEIVED_RUN_PAGES = 64
 # A shorter run is copied into the socket, together with its neighbours.
 _MIN_SENDFILE_PAGES = 8
+# A larger page would often have a slot to itself.
+_MAX_PACKED_BYTES = PAGE_BYTES // 2
 _PREAD, _PWRITE, _PWRITEV = int(Call.PREAD64), int(Call.PWRITE64), int(Call.PWRITEV)
 _SENDFILE, _SENDTO, _RECVFROM = int(Call.SENDFILE), int(Call.SENDTO), int(Call.RECVFROM)
+_EBADMSG = errno.EBADMSG
 _MSG_WAITALL = int(socket.MSG_WAITALL)
 _EINTR, _EIO, _ENODATA, _ECONNRESET = errno.EINTR, errno.EIO, errno.ENODATA, errno.ECONNRESET
 
@@ -50,10 +63,16 @@ def is_in_memory(location: int) -> bool:
 
 
 @native
+def get_packed_offset(location: int) -> int:
+    """Return where a compressed page starts in the memory file."""
+    return (location & SLOT_MASK) * PAGE_BYTES + (location >> OFFSET_SHIFT) % PAGE_BYTES
+
+
+@native
 def measure_run(locations: Int64Array, start: int, end: int) -> int:
     """Return how many pages from `start` on, and before `end`, are in consecutive slots."""
     position = start + 1
-    if locations[start] < 0:
+    if not 0 <= locations[start] < MIN_PACKED:
         return 1
     while position < end and locations[position] == locations[position - 1] + 1:
         position += 1
@@ -89,6 +108,9 @@ def copy_run(files: Files, location: int, page_count: int, target: int) -> int:
     if location == ZEROS:
         clear_bytes(target, size)
         return 0
+    if location >= MIN_PACKED:
+        source = Bytes(files.memory_address + get_packed_offset(location))
+        return 0 if expand_page(source, location >> SIZE_SHIFT, Bytes(target)) else -_EBADMSG
     if location & DISK_SLOT:
         return transfer_all(_PREAD, files.disk_descriptor, target, size, offset)
     copy_bytes(target, files.memory_address + offset, size)
@@ -152,6 +174,25 @@ def write_pages(files: Files, addresses: Int64Array, slots: Int64Array, count: i
             copy_bytes(files.memory_address + offset, addresses[position], PAGE_BYTES)
         position += run
     return 0
+
+
+@callback
+def pack_pages(source: int, count: int, target: int, locations: Int64Array) -> int:
+    """Compress consecutive pages into the pages at `target`, and return how many it filled.
+
+    Write the locations as if `target` were slot 0, and `MISSING` for a page that stays too large.
+    """
+    buffer, slot, offset = Bytes(allocate_on_stack(PAGE_BYTES)), -1, PAGE_BYTES
+    for position in range(count):
+        size = compress_page(Bytes(source + position * PAGE_BYTES), buffer, _MAX_PACKED_BYTES)
+        locations[position] = MISSING
+        if size:
+            if offset + size > PAGE_BYTES:
+                slot, offset = slot + 1, 0
+            copy_bytes(target + slot * PAGE_BYTES + offset, buffer, size)
+            locations[position] = slot | offset << OFFSET_SHIFT | size << SIZE_SHIFT
+            offset += size
+    return slot + 1
 
 
 @native
