@@ -1,7 +1,8 @@
 """Runs a job whose nodes each have a real memory limit, through flushes, a reclaim and a kill.
 
     python -m benchmarks.memory_limit --cgroup DIRECTORY --factor 1.6 --directory DISK
-    python -m benchmarks.memory_limit --cgroup DIRECTORY --factor 4.1 --directory DISK --no-disk
+    python -m benchmarks.memory_limit --cgroup DIRECTORY --factor 3.8 --directory DISK --no-disk \\
+        --static-run 8
 
 DIRECTORY is a control group in which this user may create groups with a memory limit. A node's
 limit is `--factor` times its ranks' state, plus `--runtime-size` for the processes that do not grow
@@ -91,7 +92,12 @@ class Benchmark:
         block_size = compute_block_size(options.piece_size)
         self.state_bytes = compute_piece_bytes(block_size) * options.ranks_per_node
         self.arguments = ["--block-size", block_size, "--steps", options.steps]
-        self.arguments += ["--changed-share", options.changed_share]
+        self.arguments += [
+            "--changed-share",
+            options.changed_share,
+            "--static-run",
+            options.static_run,
+        ]
         (self.root / "run").mkdir()
         compiler = Path(PYTHON).with_name("mpicc")
         subprocess.run([compiler, "-O2", COMPILED_STENCIL, "-o", self.root / "run/a"], check=True)
@@ -184,6 +190,7 @@ def main():
     parser.add_argument("--ranks-per-node", type=int, default=2)
     parser.add_argument("--piece-size", type=parse_size, default="256MiB")
     parser.add_argument("--changed-share", default="0.5")
+    parser.add_argument("--static-run", default="1", help="8 lets static pages compress 6-fold")
     parser.add_argument("--steps", type=int, default=1500)
     parser.add_argument("--verbose", action="store_true", help="print the nodes' messages")
     with contextlib.ExitStack() as stack:

@@ -4,6 +4,7 @@
  *   --steps
  *   --timing-file    Gets the time at which each step ended on rank 0. The times roll back with
  *                    the job, so a repeated step has that of its last try.
+ *   --static-run     How many consecutive static cells are equal, so that they compress.
  *   --changed-share  The share of a rank's state that each step changes; 1 by default.
  *   --large-factor   Every eighth rank has this many times the state and the work; 1 by default.
  *   --setup-seconds, --step-seconds   Extra sleep. */
@@ -38,6 +39,8 @@ int main(int argc, char **argv) {
     double *field = malloc(8 * (cell_count + plane)), *end_times = calloc(step_count, 8);
 
     for (size_t i = 0; i < cell_count; i++) field[i] = (i * (rank + 3)) % 1013 + 1e-9 * i;
+    size_t run_length = atol(get_option(argv, "--static-run", "1"));
+    for (size_t i = changed_count; i < cell_count; i++) field[i] = field[i - i % run_length];
     sleep_for(atof(get_option(argv, "--setup-seconds", "0")));
     for (long step = 0; step < step_count; step++) {
         MPI_Sendrecv(field, plane, MPI_DOUBLE, (rank + rank_count - 1) % rank_count, 0,

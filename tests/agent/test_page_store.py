@@ -18,6 +18,7 @@ from tests.agent.caches import (
     stage_pages,
 )
 from tideover.agent.cache.buffers import CacheTruncatedError
+from tideover.agent.cache.bundles import SCRUB_SLICE_COUNT
 from tideover.agent.cache.page_index import PageIndex
 from tideover.agent.cache.spill import prepare_capture, shrink_cache
 from tideover.paging.slots import DISK_SLOT, MIN_PACKED, PAGE_BYTES, SLOT_MASK
@@ -153,6 +154,21 @@ def test_shrinking_cache_moves_the_pages_of_an_unfinished_fetch(tmp_path):
         await shrink_cache(cache)
         assert cache.pool.page_memory_bytes == 0
         assert await read_pages(cache, bundle) == [create_state(1)]
+
+    asyncio.run(run())
+
+
+def test_scrub_finds_a_damaged_static_page(tmp_path):
+    context, content = create_context(tmp_path), create_pages(range(1, 101))
+
+    async def run():
+        damage_page(context.cache, await capture_pages(context.cache, ("0", 0), content), 99)
+        for step in range(1, SCRUB_SLICE_COUNT + 1):
+            bundle = await capture_pages(context.cache, (str(step), 0), content)
+            context.cache.release((str(step - 1), 0))
+            await prepare_capture(context.cache)
+        assert sum(isinstance(event, events.BundleCorrupt) for event in context.events) == 1
+        assert await read_pages(context.cache, bundle) == [content]
 
     asyncio.run(run())
 

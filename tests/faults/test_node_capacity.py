@@ -118,6 +118,34 @@ def test_newest_commit_survives_full_caches(job, disk_size):
     assert commit["level"] == "store", f"step {commit['step']} is lost; {agent.describe_result()}"
 
 
+def test_compressed_pages_are_restored_on_nodes_without_a_disk(job):
+    """Two copies of a node's 40 MB of static pages fit its cache only if they are compressed."""
+    require_mount_namespaces()
+    setup = """
+    static long table[5000000];
+    for (int index = 0; index < 5000000; index++) table[index] = 1 + 2 * (index / 64) + rank;
+    """
+    end = "pass_gate(); for (int index = 0; index < 5000000; index++) u += table[index];"
+    build_model(job, "c", 200, 0.04, setup=setup, end=end)
+    expected = job.run_reference()
+    agents = []
+    for index in range(2):
+        directory = job.root / f"node{index}"
+        agents.append(
+            job.start_model_agent(
+                *("--cache-memory", "65MB", "--cache-directory", directory / "disk"),
+                *("--checkpoint-interval", "500ms", "--store-interval", "1h"),
+                prefix=create_disk_prefix(directory, "2m"),
+            )
+        )
+    status = job.wait_for_step(100, "committed_step")
+    assert read_records(job)[-1]["commits"][0]["level"] == "memory"
+    (rank,) = gated.list_rank_processes(job, gated.find_node(status, 1))
+    rank.kill()
+    job.assert_output(agents[0], expected)
+    assert "corrupt" not in read_messages(agents)
+
+
 def start_agents_without_disk(job, agent_count, cache_memory, *options):
     """Start agents with 10 MB of state each, and a flush that outlasts several commits."""
     require_mount_namespaces()

@@ -64,6 +64,7 @@ class BundlePages:
         self.ids: list[PageIds] = []
         self.changed_count: int | None = None
         self.state_bytes = 0
+        self.is_scrubbed = False
         self.owner_count = 1
         self._index = index
         index.holders.add(self)
@@ -85,6 +86,14 @@ class BundlePages:
     def select_distinct(self) -> list[Positions]:
         """Return by piece one digest index for each of the bundle's pages that is not zero."""
         return self._index.select_distinct(self.ids)
+
+    def select_slice(self, number: int, slice_count: int) -> list[Positions]:
+        """Return by piece one of `slice_count` equal ranges of digest indices, cyclically."""
+        start, end = number % slice_count, number % slice_count + 1
+        return [
+            np.arange(count * start // slice_count, count * end // slice_count, dtype=np.int32)
+            for count in map(len, self.ids)
+        ]
 
     def iterate_ids(self, max_count: int) -> Iterator[PageIds]:
         """Yield all page ids, at most `max_count` at a time."""

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import time
+from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from typing import TypeVar
 
@@ -31,6 +32,8 @@ from tideover.support.tasks import gather_all, run_in_thread
 MIN_SHARE_BYTES = 4 << 20
 # The memory file grows by this much in one call, so that other allocations need not wait long.
 GROWTH_PAGES = 4096
+# Each page is verified once in this many checkpoints.
+SCRUB_SLICE_COUNT = 64
 
 Item = TypeVar("Item")
 Part = tuple[int, int]
@@ -107,6 +110,7 @@ class BundleCache:
         self.transfer_count = self.refused_bytes = 0
         self.active_at = 0.0
         self.balance_lock = asyncio.Lock()
+        self._scrub_counts: Counter[int] = Counter()
         self._submit = submit
         self._has_new_capture = asyncio.Event()
 
@@ -275,6 +279,19 @@ class BundleCache:
                 if not is_complete and held and held.entries.done() and held.pages is other.pages:
                     self.report_corruption(held)
         return False
+
+    async def scrub_pages(self) -> None:
+        """Verify one slice of each group's newest bundle, once. No capture renews a static page."""
+        for group in {group for _, group in self.bundles}:
+            bundle = self.find_newest(group)
+            if bundle and bundle.pages.state_bytes and not bundle.pages.is_scrubbed:
+                bundle.pages.is_scrubbed = True
+                self._scrub_counts[group] += 1
+                selections = bundle.pages.select_slice(self._scrub_counts[group], SCRUB_SLICE_COUNT)
+                with self.unpinning(self.pin(bundle.key)):
+                    # A damaged table of digests would condemn intact pages.
+                    if await self.verify(bundle, includes_pages=False):
+                        await self.verify_pages(bundle, split_batches(selections, 1))
 
     def report_corruption(self, bundle: Bundle) -> None:
         """Tell the protocol, which releases the bundle unless another copy has replaced it."""

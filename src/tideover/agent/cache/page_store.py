@@ -135,7 +135,7 @@ class PageStore:
 
     @contextlib.contextmanager
     def allocate_slots(self, count: int, **options: bool) -> Iterator[Locations]:
-        """Yield the slots of `take_slots`, or raise `CacheError`. Those that get no page are freed."""
+        """Like `take_slots`, but raise `CacheError` for fewer. Unused slots are freed."""
         extents = self.take_slots(count, **options)
         try:
             if missing_count := count - count_slots(extents):

@@ -63,9 +63,17 @@ async def prepare_capture(cache: BundleCache) -> None:
         elif store.index.disk.free_count > 2 * store.index.disk.state.used_count:
             await run_in_thread(store.trim_disk, cache.pool.own_bundle_bytes // PAGE_BYTES)
         await _compress_pages(cache, page_count + estimate_replica_pages(cache))
+        await cache.scrub_pages()
         if not cache.stagings:
             newest = filter(None, map(cache.find_newest, cache.local_groups))
             await cache.reserve_slots(sum(len(ids) for item in newest for ids in item.pages.ids))
+
+
+async def prepare_full_capture(cache: BundleCache, group: int) -> None:
+    """Like `prepare_capture`, after a capture of `group` has run out of slots."""
+    if bundle := cache.find_newest(group):
+        bundle.pages.changed_count = None
+    await prepare_capture(cache)
 
 
 async def prepare_load(cache: BundleCache, bundle: Bundle) -> None:

@@ -6,6 +6,7 @@ from collections import defaultdict, deque
 from tideover.agent.cache.buffers import CacheError
 from tideover.agent.cache.bundles import Bundle
 from tideover.agent.cache.peer_fetch import BundleMissingError, PeerFetch
+from tideover.agent.cache.spill import prepare_capture
 from tideover.agent.cache.store_transfer import StoreFetch, TransferCancelledError, Upload
 from tideover.agent.context import NodeContext
 from tideover.errors import CorruptDataError, StoreError
@@ -127,6 +128,8 @@ class Transfers:
             context.cache.release_leftover(key[1])
         if is_current and failure is not None:
             context.submit(failure)
+            if failure.cause == "cache":
+                await prepare_capture(context.cache)
 
     async def _run_upload(self, upload: Upload, bundle: Bundle) -> None:
         with self._context.cache.unpinning(bundle):

@@ -7,6 +7,7 @@ import itertools
 from tideover.agent.cache.buffers import Buffer, CacheError
 from tideover.agent.cache.bundle_pages import get_page_digests
 from tideover.agent.cache.bundles import Bundle
+from tideover.agent.cache.spill import prepare_full_capture
 from tideover.agent.cache.staging import Staging
 from tideover.agent.context import NodeContext
 from tideover.agent.files.service import FileService
@@ -99,6 +100,7 @@ class Capture:
             if reply.error is None or self._is_cancelled:
                 break
             staging.close()
+            context.tasks.start(prepare_full_capture(context.cache, self._group))
             await self._wait_for_room(f"{reply.error}; see --cache-memory and --cache-directory")
         self._byte_counts.update(enumerate(reply.byte_counts))
         await gather_all(map(self._write_empty_piece, range(rank_count, self._rank_count)))
