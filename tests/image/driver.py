@@ -42,7 +42,6 @@ from tideover.tracing.tracer import Exited, Tracer
 PROGRAM_DIRECTORY = Path(__file__).parent.resolve() / "programs"
 FREEZE_TIMEOUT_SECONDS = 200
 DIVERGED_FREEZE_TIMEOUT_SECONDS = 1
-IN_PLACE_SHARE = 0.8
 MADV_GUARD_INSTALL = 102
 ADVICE = (mmap.MADV_DONTNEED, mmap.MADV_DONTFORK, mmap.MADV_NOHUGEPAGE, MADV_GUARD_INSTALL)
 DAMAGED_PAGE_COUNT = 40  # Of each process.
@@ -55,6 +54,9 @@ class Plan:
     Attributes:
         edit_image: Gets the plan and the metadata before each restore, and returns the metadata.
         prepare_capture: Gets the plan and the frozen processes before each capture.
+        in_place_share: Of the sandboxes, which take over the retained memory and leave their own.
+        change_memory: Gets the frozen processes that leave their memory, instead of their run
+            beyond the capture and the random damage.
         delay_seconds: The range of the delay before a capture, which is drawn log-uniformly.
         has_file_server: Whether the ranks start on a FUSE mount, instead of in /dev/shm.
         directory_descriptor: Set by the driver. Through it `directory` is writable in a sandbox.
@@ -72,6 +74,8 @@ class Plan:
     permits_connection_reset: bool = False
     edit_image: Callable | None = None
     prepare_capture: Callable | None = None
+    in_place_share: float = 0.8
+    change_memory: Callable | None = None
     directory_descriptor: int = -1
 
     @property
@@ -164,6 +168,10 @@ class Supervisor:
 
     def diverge_ranks(self):
         """Call after the result is sent, since this changes it."""
+        if self._plan.change_memory:
+            with contextlib.suppress(OSError):
+                self._plan.change_memory(self._tracer.freeze(FREEZE_TIMEOUT_SECONDS))
+            return
         self._tracer.thaw()
         with contextlib.suppress(RetryError, TideoverError):
             for _, writer in self._inputs:
@@ -349,7 +357,7 @@ def run_incarnations(plan):
         connection, child_connection = create_socket_pair()
         retainer_channel, child_channel = create_socket_pair()
         retainers = RetainerAccess(child_channel, factory)
-        retainers = retainers if generator.random() < IN_PLACE_SHARE else None
+        retainers = retainers if generator.random() < plan.in_place_share else None
         if (pid := os.fork()) == 0:
             try:
                 run_incarnation(plan, result, checkpoint, child_connection, retainers)
