@@ -26,14 +26,14 @@ NEW_MAPPING = (
 MREMAP_TO_ADDRESS, MCL_FUTURE, MEMBARRIER_REGISTRATION = 3, 2, 16
 PR_SET_DUMPABLE, PR_SET_THP_DISABLE = 4, 41
 
-# What the earlier process does, and whether the next one can keep the first part of the area.
+# What the earlier process does, and whether the next one must keep the first part of the area.
 CHANGES = {
     "lazy free": ([(Call.MADVISE, AREA_ADDRESS, PART_BYTES, mmap.MADV_FREE)], True),
     "written zeros and holes": (
         [(Call.GETRANDOM, AREA_ADDRESS + PART_BYTES, 2 * PART_BYTES, 0)],
         True,
     ),
-    "guard": ([(Call.MADVISE, AREA_ADDRESS + PAGE_SIZE, PAGE_SIZE, MADV_GUARD_INSTALL)], True),
+    "guard": ([(Call.MADVISE, AREA_ADDRESS + PAGE_SIZE, PAGE_SIZE, MADV_GUARD_INSTALL)], False),
     "shorter": (
         [
             (Call.MUNMAP, AREA_ADDRESS, PAGE_SIZE),

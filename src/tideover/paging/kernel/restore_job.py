@@ -13,7 +13,15 @@ from tideover.native.functions import (
     clear_bytes,
     native,
 )
-from tideover.native.structures import Array, Int64Array, Structure, UInt8, get_fields, get_size
+from tideover.native.structures import (
+    Array,
+    Atomic,
+    Int64Array,
+    Structure,
+    UInt8,
+    get_fields,
+    get_size,
+)
 from tideover.paging.kernel.capture_writer import NO_INDEX, IndexArray
 from tideover.paging.kernel.compression import Bytes, expand_page
 from tideover.paging.kernel.hashing import (
@@ -46,6 +54,12 @@ _EBADMSG = errno.EBADMSG
 
 class ByteArray(Array[UInt8]):
     pass
+
+
+class Word(Structure):
+    """The compiler keeps a store to it, unlike a plain one or an atomic addition of 0."""
+
+    value: Atomic[int]
 
 
 class Run(Structure):
@@ -110,7 +124,7 @@ def _hash_kept_page(address: int, digest: Digest) -> None:
     if index == _PAGE_WORD_COUNT:
         digest.first_word, digest.second_word = _ZERO_FIRST_WORD, _ZERO_SECOND_WORD
     else:
-        add_atomically(address + 8 * index, 0)
+        Word(address + 8 * index).value = words[index]
         hash_page(address, digest)
 
 
@@ -214,7 +228,7 @@ def _allocate_huge_page(job: RestoreJob, address: int, first_page: int) -> None:
     for position in range(first_page, first_page + _HUGE_PAGE_COUNT):
         zero_count += job.sequence[position] == NO_INDEX
     if zero_count < _HUGE_PAGE_COUNT // 4:
-        add_atomically(address, 0)
+        Word(address).value = 0
         call_system(_MADVISE, address, _HUGE_PAGE_BYTES, _MADV_COLLAPSE, 0, 0, 0)
 
 
