@@ -67,10 +67,16 @@ class FuseDevice:
         self._buffer = memoryview(bytearray(fuse.MAX_TRANSFER_BYTES + 4096))
         self._lock_waits: dict[int, asyncio.Event] = {}
         self._mapped_writes: set[asyncio.Task[None]] = set()
+        self._answer_early: Callable[[int, Request], bytes | None] | None = None
+        self._held_requests: list[tuple[int, int, Request]] = []
         os.set_blocking(self._descriptor, False)
 
-    async def start(self) -> None:
-        """Wait for the mount, answer INIT, and serve from then on."""
+    async def start(self, answer_early: Callable[[int, Request], bytes | None]) -> None:
+        """Wait for the mount, and answer INIT.
+
+        Until `use_handlers`, a request is held back unless `answer_early` has a reply for it.
+        """
+        self._answer_early = answer_early
         while True:
             try:
                 size = os.readv(self._descriptor, [self._buffer])
@@ -83,8 +89,13 @@ class FuseDevice:
         self._name_threads = InvalidationThreads(self._clone_descriptor, 1)
         body = bytes(self._buffer[fuse.IN_HEADER.size : size]).ljust(fuse.INIT_IN.size, b"\0")
         self._send_reply(fuse.IN_HEADER.unpack_from(self._buffer)[1], 0, self._negotiate(body))
-        loop = asyncio.get_running_loop()
-        loop.add_reader(self._descriptor, self.read_requests)
+        asyncio.get_running_loop().add_reader(self._descriptor, self.read_requests)
+
+    def use_handlers(self) -> None:
+        """Serve every request. `start` has returned."""
+        self._answer_early, loop = None, asyncio.get_running_loop()
+        while self._held_requests:
+            self._handle_request(*self._held_requests.pop(0), may_start_eagerly=False)
         if isinstance(loop, ServerLoop):
             loop.set_fast_path(
                 self._descriptor, self._serve_request, self.deferred_writes.apply_writes
@@ -173,6 +184,16 @@ class FuseDevice:
         opcode, unique, node_id, pid = fuse.IN_HEADER.unpack_from(self._buffer)
         body = bytes(self._buffer[fuse.IN_HEADER.size : size])
         request = Request(self._node_ids.get_inode(node_id), node_id, pid, body)
+        if self._answer_early is None:
+            self._handle_request(opcode, unique, request, may_start_eagerly=may_start_eagerly)
+        elif (reply := self._answer_early(opcode, request)) is not None:
+            self._send_reply(unique, 0, reply)
+        else:
+            self._held_requests.append((opcode, unique, request))
+
+    def _handle_request(
+        self, opcode: int, unique: int, request: Request, *, may_start_eagerly: bool
+    ) -> None:
         if opcode == Opcode.INTERRUPT:
             # The kernel restarts an interrupted wait for a lock, but no other request.
             if event := self._lock_waits.get(fuse.UINT64.unpack_from(request.body)[0]):

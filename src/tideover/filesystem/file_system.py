@@ -1,6 +1,7 @@
 """One group's file system: the services, their snapshot, and the agent's commands."""
 
 import asyncio
+import functools
 import os
 import socket
 from collections.abc import Callable
@@ -19,7 +20,7 @@ from tideover.filesystem.kernel_inodes import KernelInodes
 from tideover.filesystem.layout import Layout
 from tideover.filesystem.listings import Listings
 from tideover.filesystem.locks import Locks
-from tideover.filesystem.name_requests import NameRequests
+from tideover.filesystem.name_requests import NameRequests, answer_for_anchor
 from tideover.filesystem.namespace import Namespace, get_anchor_attributes
 from tideover.filesystem.orphans import OrphanCollector
 from tideover.filesystem.page_caches import PageCaches
@@ -59,20 +60,24 @@ class FileSystem:
                 details.get("exception") or RuntimeError(details["message"])
             )
         )
+        self._layout = layout = Layout(self._settings)
+        self._kernel = kernel = KernelInodes(get_anchor_attributes(layout.root))
+        self._device = FuseDevice(self._fuse_descriptors, kernel.node_ids, self._tasks)
+        answer_early = functools.partial(answer_for_anchor, layout, kernel)
+        self._device_start = self._tasks.start_task(self._device.start(answer_early))
 
     def load_metadata(self, segments: list[bytes] | None) -> None:
         """Start to serve, from a snapshot or, with None, from the host's tree."""
         settings, tables = self._settings, TableSet(segments or ())
-        layout = Layout(settings)
-        kernel = KernelInodes(tables, get_anchor_attributes(layout.root))
+        self._kernel.load_references(tables)
         context = self._context = ServerContext(
             Placement(settings.group, settings.group_count),
-            layout,
+            self._layout,
             tables,
             self._tasks,
             self._peers,
-            FuseDevice(self._fuse_descriptors, kernel.node_ids, self._tasks),
-            kernel,
+            self._device,
+            self._kernel,
             self._storage.host,
             self._storage.contents,
             checks_permissions=os.geteuid() != 0,
@@ -91,7 +96,8 @@ class FileSystem:
 
         async def serve_requests() -> None:
             await inodes.add_anchor_records()
-            await context.device.start()
+            await self._device_start
+            context.device.use_handlers()
             if not context.is_restoring:
                 context.peers.is_serving.set()
             await collector.run()

@@ -47,11 +47,14 @@ class _SavedReference(msgspec.Struct, array_like=True):
 class KernelInodes:
     """The mirror, and the part of it that a restore needs."""
 
-    def __init__(self, tables: TableSet, root: Attributes) -> None:
+    def __init__(self, root: Attributes) -> None:
         self.node_ids = NodeIds(root.inode)
         self._root = root.inode
         self._inodes = {root.inode: KernelInode(root, lookup_count=1)}
         self._names: dict[Name, int] = {}
+
+    def load_references(self, tables: TableSet) -> None:
+        """Only anchors are known before this."""
         self._saved: Table[int, _SavedReference] = tables.open_table(
             "references", int, _SavedReference
         )

@@ -12,8 +12,10 @@ from tideover.filesystem import kernel_protocol as fuse
 from tideover.filesystem.context import ServerContext
 from tideover.filesystem.device import Request
 from tideover.filesystem.file_data import NOW, AttributeChange, FileData
+from tideover.filesystem.kernel_inodes import KernelInodes
 from tideover.filesystem.kernel_protocol import Opcode
-from tideover.filesystem.namespace import MAX_NAME_BYTES, Namespace
+from tideover.filesystem.layout import Layout
+from tideover.filesystem.namespace import MAX_NAME_BYTES, Namespace, get_anchor_attributes
 from tideover.filesystem.page_caches import PageCaches
 from tideover.filesystem.records import Attributes, Name, is_private, raise_errno
 from tideover.filesystem.references import INODE_NAME_PREFIX
@@ -25,6 +27,21 @@ _MAX_TIME_NS = (1 << 63) - 1
 
 def _split_names(body: bytes, offset: int = 0) -> list[bytes]:
     return body[offset:].split(b"\0")
+
+
+def answer_for_anchor(
+    layout: Layout, kernel: KernelInodes, opcode: int, request: Request
+) -> bytes | None:
+    """Answer what the sandbox's mounts need, which precede the load. Return None for the rest."""
+    if opcode == Opcode.GETATTR:
+        return fuse.pack_attributes_reply(kernel[request.inode].attributes, 0)
+    name = request.inode, _split_names(request.body)[0]
+    if opcode != Opcode.LOOKUP or not (anchor := layout.get_anchors(name[0]).get(name[1])):
+        return None
+    attributes = kernel.add_lookup(get_anchor_attributes(anchor)).attributes
+    kernel.set_name(name, anchor.inode)
+    node_id = kernel.node_ids.assign_directory_id(anchor.inode, request.node_id)
+    return fuse.pack_entry_reply(node_id, attributes, _UNLIMITED_SECONDS * is_private(name[0]), 0)
 
 
 class NameRequests:
