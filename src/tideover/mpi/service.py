@@ -5,7 +5,7 @@ import functools
 import os
 import socket
 import struct
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -13,6 +13,7 @@ import msgspec
 from tideover.errors import CorruptDataError, ProgramError
 from tideover.mpi.data_plane.client import CLIENT_VERSION
 from tideover.mpi.data_plane.constants import STOP_REQUEST
+from tideover.mpi.hosting.arena import Arena
 from tideover.mpi.hosting.events import EventSet
 from tideover.mpi.hosting.loader import read_engine_image
 from tideover.mpi.hosting.process import MESSAGE, Process
@@ -39,17 +40,27 @@ def build_libraries() -> None:
     client_build.build_libraries()
 
 
+def create_arenas(settings: MpiSettings) -> list[Arena]:
+    """Return one for each rank. This takes most of the time of a restore, and needs no image."""
+    ranks = range(settings.first_rank, settings.first_rank + settings.local_rank_count)
+    return [Arena(settings, rank, True) for rank in ranks]
+
+
 class MpiService:
     """One for each incarnation. No method blocks. All ranks are world ranks."""
 
-    def __init__(self, settings: MpiSettings, host: MpiHost) -> None:
+    def __init__(self, settings: MpiSettings, host: MpiHost, arenas: Iterable[Arena] = ()) -> None:
+        """Take ownership of `arenas`, a result of `create_arenas`."""
+        unused_arenas = iter(arenas)
         self._settings, self._host = settings, host
         read_engine_image()
         self._channels = GroupChannels.create(settings.local_rank_count)
         self._ranks: dict[int, Rank] = {}
         for rank in range(settings.first_rank, settings.first_rank + settings.local_rank_count):
             control_plane = create_control_plane(rank, settings.rank_count, settings.group_size)
-            self._ranks[rank] = Rank(settings, rank, control_plane, self._channels, host)
+            self._ranks[rank] = Rank(
+                settings, rank, control_plane, self._channels, host, next(unused_arenas, None)
+            )
         self._variables: dict[str, str] = {}
         self._is_parking = self._owes_parked_report = False
         self._new_connections: set[socket.socket] = set()

@@ -12,6 +12,8 @@ from msgspec.structs import replace
 from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.filesystem.server import run_file_server
 from tideover.image import read_clocks
+from tideover.mpi.hosting.arena import Arena
+from tideover.mpi.service import create_arenas
 from tideover.mpi.settings import MpiSettings
 from tideover.sandbox.sandbox import RetainerAccess, Sandbox, enter_sandbox
 from tideover.sandbox.settings import RUNTIME_DIRECTORY, SandboxSettings, list_read_only_directories
@@ -31,9 +33,13 @@ def run_group(channel: socket.socket, retainers: RetainerAccess) -> NoReturn:
     try:
         sandbox = _enter_sandbox(channel, retainers, start, words_descriptor, server_descriptor)
         sandbox.prepare_restore()
+        mpi_settings = _create_mpi_settings(start.settings, words_descriptor)
+        arenas = create_arenas(mpi_settings)
         request, descriptors = _receive(channel)
         restore = request if isinstance(request, messages.Restore) else None
-        _run_supervisor(channel, start.settings, sandbox, words_descriptor, restore, descriptors)
+        _run_supervisor(
+            channel, start.settings, sandbox, mpi_settings, arenas, restore, descriptors
+        )
     except CorruptDataError as error:
         send_message(channel, messages.Restored(0, str(error)))
     except ConfigurationError as error:
@@ -83,11 +89,26 @@ def _enter_sandbox(
     )
 
 
+def _create_mpi_settings(settings: messages.GroupSettings, words_descriptor: int) -> MpiSettings:
+    return MpiSettings(
+        rank_count=settings.rank_count,
+        first_rank=settings.first_rank,
+        local_rank_count=len(settings.commands),
+        group_size=settings.group_size,
+        words_descriptor=words_descriptor,
+        limit_offset=settings.limit_offset,
+        step_offsets=settings.step_offsets,
+        reduction_order=settings.reduction_order,
+        socket_path=f"{RUNTIME_DIRECTORY}/mpi.socket",
+    )
+
+
 def _run_supervisor(
     channel: socket.socket,
     settings: messages.GroupSettings,
     sandbox: Sandbox,
-    words_descriptor: int,
+    mpi_settings: MpiSettings,
+    arenas: list[Arena],
     restore: messages.Restore | None,
     descriptors: list[int],
 ) -> NoReturn:
@@ -106,18 +127,7 @@ def _run_supervisor(
             sandbox.continue_clocks(read_clocks(reader.get_section("image")))
         else:
             state = replace(state, first_runtime_descriptor=get_first_runtime_descriptor())
-    mpi_settings = MpiSettings(
-        rank_count=settings.rank_count,
-        first_rank=settings.first_rank,
-        local_rank_count=len(settings.commands),
-        group_size=settings.group_size,
-        words_descriptor=words_descriptor,
-        limit_offset=settings.limit_offset,
-        step_offsets=settings.step_offsets,
-        reduction_order=settings.reduction_order,
-        socket_path=f"{RUNTIME_DIRECTORY}/mpi.socket",
-    )
-    supervisor = Supervisor(channel, settings, state, sandbox, mpi_settings)
+    supervisor = Supervisor(channel, settings, state, sandbox, mpi_settings, arenas)
     with supervisor.reporting_failures():
         if reader is not None:
             supervisor.restore(reader, request_pages)

@@ -15,6 +15,7 @@ import msgspec
 
 from tideover.errors import ProgramError
 from tideover.image.sections import PageRequest
+from tideover.mpi.hosting.arena import Arena
 from tideover.mpi.service import MpiService
 from tideover.mpi.settings import MpiSettings
 from tideover.protocol.steps import Stage, get_stage, get_step
@@ -55,12 +56,13 @@ class Supervisor:
         state: GroupState,
         sandbox: Sandbox,
         mpi_settings: MpiSettings,
+        arenas: list[Arena],
     ) -> None:
         self._channel = channel
         self._settings = settings
         self._tracer = sandbox.tracer
         self._words = StepWords(settings, mpi_settings.words_descriptor)
-        self._mpi = MpiService(mpi_settings, self)
+        self._mpi = MpiService(mpi_settings, self, arenas)
         self._trees = RankTrees(settings, state, sandbox, self._mpi, self._words, self._send)
         self._cut = GroupCut(settings, self._trees, self._mpi, self._words, self._send)
         self._blocked_calls = BlockedCalls(self._mpi, self._send)

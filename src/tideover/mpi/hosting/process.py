@@ -31,12 +31,14 @@ class Process:
         control_plane: ControlPlane,
         identity: tuple[int, int, int],
         communicates: bool,
+        arena: Arena | None,
     ) -> None:
         """`identity` is the pid, the address of the client's variables and their token."""
         self.rank, self.communicates = rank, communicates
         self.pid, self.client_address, self.token = identity
         self.memory = ProcessMemory(self.pid)
-        self.arena = Arena(settings, rank, communicates)
+        self.arena = arena or Arena(settings, rank, communicates)
+        self.arena.select()
         self.plane = self.arena.plane
         self.cache = Cache(self.plane, control_plane, settings)
         self.control: socket.socket | None = None

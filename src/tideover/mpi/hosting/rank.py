@@ -11,7 +11,7 @@ from tideover.errors import ProgramError
 from tideover.mpi import calls
 from tideover.mpi.data_plane import client, constants
 from tideover.mpi.hosting import messages
-from tideover.mpi.hosting.arena import CHANNELS_ADDRESS, WORDS_ADDRESS
+from tideover.mpi.hosting.arena import CHANNELS_ADDRESS, WORDS_ADDRESS, Arena
 from tideover.mpi.hosting.backlogs import Backlogs
 from tideover.mpi.hosting.process import Process
 from tideover.mpi.hosting.saved_format import SavedProcess, SavedRank
@@ -45,7 +45,10 @@ class Rank:
         control_plane: calls.ControlPlane,
         channels: GroupChannels,
         host: MpiHost,
+        arena: Arena | None,
     ) -> None:
+        """`arena` is for the first owner."""
+        self._unused_arena = arena
         self._settings, self.rank, self.control_plane = settings, rank, control_plane
         self._channels, self._host = channels, host
         self.processes: list[Process] = []
@@ -86,11 +89,12 @@ class Rank:
 
     def _add_process(self, identity: tuple[int, int, int], is_owner: bool) -> Process:
         settings, channels = self._settings, self._channels
-        process = Process(settings, self.rank, self.control_plane, identity, is_owner)
+        arena = self._unused_arena if is_owner else None
+        process = Process(settings, self.rank, self.control_plane, identity, is_owner, arena)
         self.processes.append(process)
         if not is_owner:
             return process
-        self.owner = process
+        self.owner, self._unused_arena = process, None
         files = {
             CHANNELS_ADDRESS: channels.file_descriptors[0],
             WORDS_ADDRESS: settings.words_descriptor,
@@ -278,6 +282,8 @@ class Rank:
             process.write_client("engine", 0)
 
     def close(self) -> None:
+        if self._unused_arena is not None:
+            self._unused_arena.close()
         for process in self.processes:
             process.close()
         for connection in self.backlogs.sockets:
