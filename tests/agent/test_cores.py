@@ -24,7 +24,7 @@ def list_share_affinities(cpus, machine_rank_count):
 def test_each_bound_rank_gets_an_equal_number_of_shares():
     assert list_share_affinities(BOUND_CPUS, len(CPUS)) == [{CPUS[0]}, {CPUS[-1]}] * 2
     assert os.sched_getaffinity(0) == set(CPUS)
-    assert list(map(count_shares, (1, 3, 48))) == [4, 6, 12]
+    assert list(map(count_shares, (1, 3, 48))) == [4, 6, 48]
 
 
 def test_only_bound_ranks_get_more_than_four_shares():

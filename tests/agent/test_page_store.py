@@ -19,7 +19,8 @@ from tests.agent.caches import (
 )
 from tideover.agent.cache.buffers import CacheTruncatedError
 from tideover.agent.cache.bundles import SCRUB_SLICE_COUNT
-from tideover.agent.cache.page_index import PageIndex
+from tideover.agent.cache.cores import RankCores
+from tideover.agent.cache.page_index import PageIndex, list_slots
 from tideover.agent.cache.spill import prepare_capture, shrink_cache
 from tideover.paging.slots import DISK_SLOT, MIN_PACKED, PAGE_BYTES, SLOT_MASK
 from tideover.protocol import events
@@ -40,7 +41,13 @@ def count_used_slots(cache):
 
 def test_index_agrees_with_a_dictionary_when_digests_collide():
     """The first words have few values, so probe sequences are long and wrap around."""
-    generator, index, held, counts, expected_ids = random.Random(0), PageIndex(), [], Counter(), {}
+    generator, index, held, counts, expected_ids = (
+        random.Random(0),
+        PageIndex(RankCores()),
+        [],
+        Counter(),
+        {},
+    )
     for _ in range(300):
         if held and generator.random() < 0.45:
             digests, ids = held.pop(generator.randrange(len(held)))
@@ -50,10 +57,30 @@ def test_index_agrees_with_a_dictionary_when_digests_collide():
             expected_ids = {key: value for key, value in expected_ids.items() if counts[key]}
         else:
             digests = [(generator.randrange(-40, 40), generator.randrange(50)) for _ in range(200)]
-            held.append((digests, ids := index.add_references(np.array(digests))))
+            held.append((digests, ids := index.add_references([np.array(digests)])[0]))
             counts.update(digests)
             assert [*map(expected_ids.setdefault, digests, ids)] == ids.tolist()
             assert len(set(expected_ids.values())) == len(expected_ids)
+
+
+def test_threads_that_add_and_remove_the_same_digests_agree():
+    generator, index, held = np.random.default_rng(0), PageIndex(RankCores()), []
+    values = generator.integers(1, 1 << 62, (200_000, 2))
+    for round_index in range(8):
+        selection = np.arange(round_index * 20_000, (round_index + 3) * 20_000)
+        arrays = index.add_references([values[selection]] * 8)
+        assert all((ids == arrays[0]).all() for ids in arrays)
+        assert len(np.unique(arrays[0])) == len(selection)
+        if held:
+            assert (held[0][20_000:] == arrays[0][:40_000]).all()
+        with_slots = index.append_slots(index.memory, len(selection))
+        index.add_locations(arrays[0], list_slots(with_slots))
+        index.release_extents(with_slots)
+        for ids in held:
+            index.release(ids)
+        index.collect_garbage()
+        held = arrays
+        assert index.memory.state.used_count == len(selection)
 
 
 def test_checkpoints_and_ranks_share_pages_until_the_last_release(tmp_path):

@@ -106,6 +106,19 @@ def test_growing_ranks_displace_free_buffers_then_replicas_then_own_bundles(tmp_
     asyncio.run(run())
 
 
+def test_memory_for_the_first_checkpoint_is_touched_once_the_ranks_stop_growing(
+    tmp_path, monkeypatch
+):
+    node = SimulatedNode(tmp_path, monkeypatch)
+
+    async def run():
+        for node.size, is_reserved in [(20, False), (60, False), (60, True)]:
+            await node.sample_once()
+            assert (node.pool.page_memory_bytes >= 2 * node.size * UNIT) == is_reserved
+
+    asyncio.run(run())
+
+
 def test_spill_directory_in_memory_takes_nothing_beyond_the_budget(tmp_path, monkeypatch):
     node = SimulatedNode(tmp_path, monkeypatch, has_disk=False)
     node.size = 700

@@ -20,6 +20,7 @@ from tideover.agent.process_usage import (
     read_descendants,
 )
 from tideover.agent.startup.file_systems import is_in_memory
+from tideover.paging.slots import PAGE_BYTES
 from tideover.protocol import events, history
 from tideover.protocol.messages import NodeFault
 from tideover.support.tasks import run_in_thread
@@ -35,6 +36,10 @@ MIN_QUIET_SECONDS = 0.5
 TOLERATED_EXCESS_SHARE = 0.03
 # What a load takes beside the ranks: the supervisor, the file server and the buffers of transfers.
 SANDBOX_BYTES = 96 << 20
+# Ranks that have grown by less than this share count as unchanged.
+MIN_GROWTH_SHARE = 0.1
+# Of the free memory. The ranks may be about to allocate more.
+MAX_RESERVED_SHARE = 0.25
 # A smaller cache, as a share of the node's memory, does not explain a kill.
 MIN_BLAMED_CACHE_SHARE = 0.05
 
@@ -55,6 +60,8 @@ class NodeResources:
         self._is_budget_fixed = context.settings.cache_memory_bytes is not None
         self._growth = GrowthEstimator()
         self._known_pids: set[int] = set()
+        self._rank_sizes = (0, 0)  # At the last two samples.
+        self._rank_bytes = self._reserved_rank_bytes = 0
         self._weighted_pids: set[int] = set()
         self._max_budget_bytes = math.inf
         self._oom_kill_count = count_oom_kills()
@@ -69,6 +76,7 @@ class NodeResources:
         while True:
             pool.set_own_bundle_bytes(context.cache.count_own_bytes() or pool.own_bundle_bytes)
             await run_in_thread(pool.update_budget)
+            self._rank_sizes = (self._rank_sizes[1], self._rank_bytes)
             self._share_cores()
             share = 1 + TOLERATED_EXCESS_SHARE * (not (self._is_budget_fixed or pool.has_refused))
             if pool.memory_bytes > share * pool.memory_budget_bytes or (
@@ -77,6 +85,7 @@ class NodeResources:
                 await shrink_cache(context.cache)
             if time.monotonic() - context.cache.active_at > MIN_QUIET_SECONDS:
                 await prepare_capture(context.cache)
+                await self._reserve_for_growth()
             seconds = IDLE_SAMPLE_SECONDS if context.ticker.is_idle else SAMPLE_SECONDS
             is_short = pool.memory_bytes > self.free_bytes
             await context.ticker.wait(SHORTAGE_SAMPLE_SECONDS if is_short else seconds)
@@ -120,6 +129,18 @@ class NodeResources:
             message += ". Use more nodes, or a --cache-directory on a disk"
         return message, NodeFault(message, is_certain=False)
 
+    async def _reserve_for_growth(self) -> None:
+        """Touch the memory for pages that no bundle has yet, before the ranks wait for that."""
+        cache, (previous_bytes, rank_bytes) = self._context.cache, self._rank_sizes
+        growth_bytes = rank_bytes - self._reserved_rank_bytes
+        is_stable = rank_bytes <= (1 + MIN_GROWTH_SHARE) * previous_bytes
+        if is_stable and growth_bytes > MIN_GROWTH_SHARE * rank_bytes and not self.is_restoring:
+            self._reserved_rank_bytes = rank_bytes
+            new_bytes = max(0, rank_bytes - cache.count_own_bytes())
+            byte_count = self._context.settings.parameters.replica_count * new_bytes
+            byte_count = min(byte_count, int(MAX_RESERVED_SHARE * self.free_bytes))
+            await cache.reserve_slots(byte_count // PAGE_BYTES)
+
     def _share_cores(self) -> None:
         """If the ranks have a core each and none is free, leave the agent a share of each."""
         context, pids = self._context, self._known_pids - self._weighted_pids
@@ -140,6 +161,8 @@ class NodeResources:
             for item in (usages, read_descendants())
         )
         growth_bytes += int(bool(restored_bytes) * SANDBOX_BYTES * context.settings.memory_share)
+        ranks = (usage for usage in usages.values() if usage.role == "rank")
+        self._rank_bytes = sum(usage.anonymous_bytes for usage in ranks)
         self.activity.add_sample(usages, time.monotonic())
         for pid in usages.keys() - self._known_pids:
             raise_oom_score(pid)

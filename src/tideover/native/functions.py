@@ -99,6 +99,11 @@ def add_atomically(address: int, value: int) -> int:
     raise NotImplementedError
 
 
+def compare_and_swap(address: int, expected: int, value: int) -> int:
+    """Store `value` in the aligned 64-bit word if it has `expected`. Return its former value."""
+    raise NotImplementedError
+
+
 def call_system(
     number: int, first: int, second: int, third: int, fourth: int, fifth: int, sixth: int
 ) -> int:

@@ -287,6 +287,11 @@ def _add_atomically(builder: Any, address: Any, value: Any) -> Any:
     return builder.atomic_rmw("add", builder.inttoptr(address, WORD.as_pointer()), value, "seq_cst")
 
 
+def _compare_and_swap(builder: Any, address: Any, expected: Any, value: Any) -> Any:
+    pointer = builder.inttoptr(address, WORD.as_pointer())
+    return builder.extract_value(builder.cmpxchg(pointer, expected, value, "seq_cst"), 0)
+
+
 def _call_system(builder: Any, *arguments: Any) -> Any:
     instruction, registers = _SYSTEM_CALLS[platform.machine()]
     function_type = ir.FunctionType(WORD, [WORD] * len(arguments))
@@ -318,6 +323,7 @@ define_primitive(functions.prefetch_line, _prefetch_line)
 define_primitive(functions.fence_memory, lambda builder: builder.fence("seq_cst"))
 define_primitive(functions.pause_processor, _pause_processor)
 define_primitive(functions.add_atomically, _add_atomically)
+define_primitive(functions.compare_and_swap, _compare_and_swap)
 define_primitive(functions.call_system, _call_system)
 
 

@@ -71,13 +71,19 @@ class BundlePages:
 
     def add_pieces(self, pieces: Iterable[memoryview]) -> None:
         """Refer to the pages of verified pieces. Blocks."""
-        for piece in pieces:
-            self.ids.append(self._index.add_references(get_page_digests(piece)))
-            self.state_bytes += int(np.count_nonzero(self.ids[-1])) * PAGE_BYTES
+        id_arrays = self._index.add_references(list(map(get_page_digests, pieces)))
+        counts = self._index.map_arrays(np.count_nonzero, id_arrays)
+        self.state_bytes += int(sum(counts)) * PAGE_BYTES
+        self.ids += id_arrays
 
     def select_stored(self, piece_index: int) -> Positions:
         """Return the digest indices of a piece's distinct pages that are not zero."""
         return self._index.select_distinct([self.ids[piece_index]])[0]
+
+    def count_stored(self) -> list[int]:
+        """Return the length of `select_stored` for each piece. Blocks."""
+        indices = range(len(self.ids))
+        return self._index.map_arrays(lambda _, at: len(self.select_stored(at)), self.ids, indices)
 
     def select_missing(self) -> list[Positions]:
         """Like `select_distinct`, for the pages that the node lacks. Blocks."""
@@ -102,7 +108,7 @@ class BundlePages:
 
     def is_complete(self) -> bool:
         """Return whether the node has every page. Blocks."""
-        return all(map(self._index.has_pages, self.ids))
+        return all(self._index.map_arrays(self._index.has_pages, self.ids))
 
     def release(self) -> None:
         """End one owner's use."""

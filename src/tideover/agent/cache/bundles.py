@@ -27,7 +27,7 @@ from tideover.protocol.identifiers import BundleKey
 from tideover.store.checkpoints import PieceEntry, compute_bundle_digest
 from tideover.store.digests import combine_part_digests, compute_part_digest, count_parts, get_part
 from tideover.support.libc import create_memory_file
-from tideover.support.tasks import gather_all, run_in_thread
+from tideover.support.tasks import gather_all
 
 MIN_SHARE_BYTES = 4 << 20
 # The memory file grows by this much in one call, so that other allocations need not wait long.
@@ -100,8 +100,8 @@ class BundleCache:
         cores: RankCores | None = None,
     ) -> None:
         self.pool = pool
-        self.page_store = PageStore(pool)
         self.cores = cores or RankCores()
+        self.page_store = PageStore(pool, self.cores)
         self.bundles: dict[BundleKey, Bundle] = {}
         self.local_groups: set[int] = set()
         self.incoming_bytes: dict[object, int] = {}
@@ -140,7 +140,7 @@ class BundleCache:
         """Grow the memory file on all cores, until it has `page_count` free slots."""
         store = self.page_store
         if self.pool.is_budget_invalid:
-            await run_in_thread(self.pool.update_budget, MAX_BUDGET_AGE_SECONDS)
+            await self.cores.run_share(None, self.pool.update_budget, MAX_BUDGET_AGE_SECONDS)
         missing_count = min(page_count, store.memory_room_slots) - store.index.memory.free_count
         starts = range(0, missing_count, GROWTH_PAGES)
         await self.run_evenly(
@@ -154,9 +154,9 @@ class BundleCache:
         if not self.pool.own_bundle_bytes:
             self.pool.set_own_bundle_bytes(page_bound * PAGE_BYTES)
         if store.index.has_garbage:
-            await run_in_thread(store.index.collect_garbage)
+            await self.cores.run_share(None, store.index.collect_garbage)
         await self.reserve_slots(page_bound)
-        extents = await run_in_thread(store.take_slots, page_bound)
+        extents = await self.cores.run_share(None, store.take_slots, page_bound)
         base = self.find_newest(group)
         base = self.pin(base.key) if base and any(map(len, base.pages.ids)) else None
         staging = Staging(store, extents, base, self._end_staging)
@@ -182,7 +182,7 @@ class BundleCache:
             table.flush()
 
         with index.hold_locations(), open(create_memory_file("tideover-locations"), "wb") as table:
-            await run_in_thread(write_table)
+            await self.cores.run_share(None, write_table)
             yield [table.fileno(), *self.page_store.descriptors]
 
     async def has_all_pages(self, pages: BundlePages) -> bool:
@@ -190,7 +190,7 @@ class BundleCache:
         index, loss_count = self.page_store.index, None
         while loss_count != index.loss_count:
             loss_count = index.loss_count
-            if not await run_in_thread(pages.is_complete):
+            if not await self.cores.run_share(None, pages.is_complete):
                 return False
         return True
 
@@ -227,10 +227,10 @@ class BundleCache:
             if bundle.staging:
                 with contextlib.suppress(CacheError):  # Then its pages are missing.
                     bundle.staging.adopt_pages(views, pages)
-            return [len(pages.select_stored(index)) for index in range(len(views))]
+            return pages.count_stored()
 
         with self.count_transfer():
-            page_counts = await run_in_thread(index_pages)
+            page_counts = await self.cores.run_share(None, index_pages)
             if bundle.staging:
                 bundle.staging.close()
                 bundle.staging = None
@@ -252,7 +252,7 @@ class BundleCache:
             return False
         if not includes_pages:
             return True
-        selections = await run_in_thread(bundle.pages.select_distinct)
+        selections = await self.cores.run_share(None, bundle.pages.select_distinct)
         if await self.verify_pages(bundle, split_batches(selections, self.cores.share_count)):
             return True
         if not bundle.is_corrupt:
@@ -273,7 +273,7 @@ class BundleCache:
         for key in list(self.bundles):
             if (other := self.bundles.get(key)) and other.entries.done() and not other.is_corrupt:
                 with self.unpinning(self.pin(key)):
-                    is_complete = await run_in_thread(other.pages.is_complete)
+                    is_complete = await self.cores.run_share(None, other.pages.is_complete)
                 # A spill may have replaced its pieces meanwhile.
                 held = self.bundles.get(key)
                 if not is_complete and held and held.entries.done() and held.pages is other.pages:

@@ -4,12 +4,13 @@ import contextlib
 import itertools
 import threading
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
-from typing import Any
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
+from tideover.agent.cache.cores import RankCores
 from tideover.checkpoint.pages import ZERO_DIGEST
 from tideover.native.structures import Int64Array
 from tideover.paging.kernel import store_index
@@ -25,14 +26,16 @@ Extents = NDArray[np.uint32]
 """A first slot and a page count for each extent."""
 Flags = NDArray[np.bool_]
 
+Result = TypeVar("Result")
+
 ZERO_PAGE_ID = 0
-# Other threads get the lock after this many pages.
-_BATCH_PAGES = 1 << 16
-_MIN_CAPACITY = 1 << 10
+# Fewer pages take less time than the wake-up of another thread.
+MIN_SHARE_PAGES = 1 << 16
+_MAX_BUCKET_LOAD = 6  # Of 7 cells, if every page of an addition is new.
 _ID_ARRAY_TYPES: dict[str, Any] = {
     "digests": (np.int64, 2),
     "locations": np.int64,
-    "reference_counts": np.int32,
+    "reference_counts": np.int64,
     "shared_flags": np.bool_,
     "tried_flags": np.bool_,
     "free_ids": np.int32,
@@ -80,21 +83,22 @@ class PageIndex:
         holders: The `BundlePages` that have references. Only the event loop uses it.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, cores: RankCores) -> None:
+        self._cores = cores
         self.loss_count = 0
         self.holders: set[Any] = set()
         self._state = store_index.Index.create()
         self.memory = SlotTier(self._state.memory, 0)
         self.disk = SlotTier(self._state.disk, DISK_SLOT)
         self._arrays = {name: np.zeros(0, dtype) for name, dtype in _ID_ARRAY_TYPES.items()}
-        self._cells = np.zeros(0, np.int64)
+        self._buckets = np.zeros(0, np.int64)
         self._lock = threading.Lock()
         self._released: deque[PageIds] = deque()
         self._deferred_extents: deque[Extents] = deque()
         self._sequence = itertools.count()
         self._readers: set[int] = set()  # By their numbers from `_sequence`.
         self._retired: deque[tuple[int, Locations]] = deque()
-        self.add_references(np.frombuffer(ZERO_DIGEST, np.int64).reshape(1, 2))
+        self.add_references([np.frombuffer(ZERO_DIGEST, np.int64).reshape(1, 2)])
         self._arrays["locations"][ZERO_PAGE_ID] = ZEROS
 
     @property
@@ -102,29 +106,51 @@ class PageIndex:
         """Whether `collect_garbage` may free slots."""
         return bool(self._released or self._retired or self._deferred_extents)
 
-    def add_references(self, digests: Digests) -> PageIds:
+    def map_arrays(
+        self,
+        function: Callable[..., Result],
+        arrays: Sequence[NDArray[Any]],
+        *others: Sequence[Any],
+    ) -> list[Result]:
+        """Like `map`, on as many cores as the lengths of `arrays` justify."""
+        arguments = list(zip(arrays, *others, strict=True))
+        share_count = sum(map(len, arrays)) // MIN_SHARE_PAGES
+        return self._cores.map_items(lambda item: function(*item), arguments, share_count)
+
+    def add_references(self, digest_arrays: Sequence[Digests]) -> list[PageIds]:
         """Return the id of each digest. `release` inverts this."""
-        ids = np.empty(len(digests), np.int32)
-        for start in range(0, len(digests), _BATCH_PAGES):
-            batch = digests[start : start + _BATCH_PAGES]
-            with self._lock:
-                self._reserve_ids(len(batch))
-                call_native(store_index.add_references, self._state, batch, len(batch), ids[start:])
-        return ids
+        state, id_arrays = self._state, [np.empty(len(item), np.int32) for item in digest_arrays]
+        digest_batches, id_batches = _split_arrays(digest_arrays), _split_arrays(id_arrays)
+
+        def add_batch(digests: Digests, ids: PageIds) -> PageIds:
+            spare_ids = np.empty(store_index.CLAIMED_ID_COUNT, np.int32)
+            arguments = (digests, len(ids), ids, spare_ids)
+            return spare_ids[: call_native(store_index.add_references, state, *arguments)]
+
+        with self._lock:
+            self._reserve_ids(sum(len(ids) + store_index.CLAIMED_ID_COUNT for ids in id_batches))
+            spare_arrays = self.map_arrays(add_batch, digest_batches, id_batches)
+            reused_count = min(state.claim_count, state.free_id_count)
+            state.id_count += state.claim_count - reused_count
+            state.free_id_count, state.claim_count = state.free_id_count - reused_count, 0
+            self._free_pages(spare_arrays)
+        return id_arrays
 
     def release(self, ids: PageIds) -> None:
         """Defer to `collect_garbage` the removal of one reference for each of `ids`."""
-        self._released.extend(
-            ids[start : start + _BATCH_PAGES] for start in range(0, len(ids), _BATCH_PAGES)
-        )
+        self._released.append(ids)
 
     def collect_garbage(self) -> None:
         """Free the slots of released pages, and those that pages have left."""
-        while self._released:
-            with self._lock, contextlib.suppress(IndexError):
-                ids = self._released.pop()
-                call_native(store_index.remove_references, self._state, ids, len(ids))
+
+        def remove_batch(ids: PageIds) -> PageIds:
+            unused_ids = np.empty_like(ids)
+            arguments = (ids, len(ids), unused_ids)
+            return unused_ids[: call_native(store_index.remove_references, self._state, *arguments)]
+
         with self._lock:
+            released = [self._released.popleft() for _ in range(len(self._released))]
+            self._free_pages(self.map_arrays(remove_batch, _split_arrays(released)))
             while self._deferred_extents:
                 extents = self._deferred_extents.pop()
                 call_native(store_index.release_extents, self._state, extents, len(extents))
@@ -147,8 +173,7 @@ class PageIndex:
 
     def get_locations(self, ids: PageIds) -> Locations:
         """Return where the pages are now."""
-        with self._lock:
-            return self._arrays["locations"].take(ids)
+        return self._arrays["locations"].take(ids)  # An outgrown array has the earlier ones.
 
     def get_shared_flags(self, ids: PageIds) -> Flags:
         """Return which pages have had more than one reference."""
@@ -168,14 +193,21 @@ class PageIndex:
     def select_distinct(
         self, id_arrays: Iterable[PageIds], *, is_missing_only: bool = False
     ) -> list[Positions]:
-        """Return for each array where a page that is not zero occurs first among all of them."""
-        seen_bits, selections = np.zeros(self._state.id_count // 8 + 1, np.uint8), []
-        for ids in id_arrays:
+        """Return for each array where a page that is not zero occurs first among all of them.
+
+        Of a missing page, it returns any position, and rarely two.
+        """
+        seen_bits = np.zeros(self._state.id_count // 8 + 1, np.uint8)
+
+        def select(ids: PageIds) -> Positions:
             positions = np.empty(len(ids), np.int32)
             locations = self.get_locations(ids) if is_missing_only else 0
             arguments = (ids, locations, len(ids), seen_bits, positions)
-            selections.append(positions[: call_native(store_index.select_first_uses, *arguments)])
-        return selections
+            return positions[: call_native(store_index.select_first_uses, *arguments)]
+
+        return (
+            self.map_arrays(select, [*id_arrays]) if is_missing_only else [*map(select, id_arrays)]
+        )
 
     def has_pages(self, ids: PageIds) -> bool:
         """Return whether no page is missing."""
@@ -237,19 +269,29 @@ class PageIndex:
             tier.state.slot_limit = tier.slot_count
             tier.state.first_free = min(tier.state.first_free, tier.slot_count)
 
+    def _free_pages(self, id_arrays: list[PageIds]) -> None:
+        for ids in reversed(id_arrays):
+            call_native(store_index.free_pages, self._state, ids, len(ids))
+
     def _reserve_ids(self, count: int) -> None:
-        """Keep the hash table at most half full."""
         state = self._state
-        required_count = state.id_count + max(0, count - state.free_id_count)
-        if required_count <= len(self._cells) // 2:
-            return
-        capacity = max(_MIN_CAPACITY, 1 << (required_count - 1).bit_length())
-        for name, array in self._arrays.items():
-            self._arrays[name] = _extend_array(array, capacity)
-            setattr(state, name, self._arrays[name].ctypes.data)
-        old_cells, self._cells = self._cells, np.zeros(2 * capacity, np.int64)
-        state.cells, state.cell_mask = Int64Array(self._cells.ctypes.data), len(self._cells) - 1
-        call_native(store_index.insert_cells, state, old_cells, len(old_cells))
+        live_count = state.id_count - state.free_id_count + count
+        if (capacity := max(state.id_count, live_count)) > len(self._arrays["locations"]):
+            for name, array in self._arrays.items():
+                self._arrays[name] = _extend_array(array[: state.id_count], 2 * capacity)
+                setattr(state, name, self._arrays[name].ctypes.data)
+        bucket_count = 1 << (live_count // _MAX_BUCKET_LOAD).bit_length()
+        if (word_count := bucket_count * store_index.BUCKET_WORDS) > len(self._buckets):
+            old, words = self._buckets, np.zeros(word_count + store_index.BUCKET_WORDS, np.int64)
+            self._buckets = words[-words.ctypes.data // 8 % store_index.BUCKET_WORDS :][:word_count]
+            state.buckets = Int64Array(self._buckets.ctypes.data)
+            state.bucket_mask = bucket_count - 1
+            call_native(store_index.insert_cells, state, old, len(old))
+
+
+def _split_arrays(arrays: Sequence[NDArray[Any]]) -> list[NDArray[Any]]:
+    size = MIN_SHARE_PAGES
+    return [item[start : start + size] for item in arrays for start in range(0, len(item), size)]
 
 
 def _extend_array(array: NDArray[Any], length: int) -> NDArray[Any]:

@@ -19,6 +19,7 @@ from tideover.agent.cache.buffers import (
     CacheTruncatedError,
     convert_write_errors,
 )
+from tideover.agent.cache.cores import RankCores
 from tideover.agent.cache.mappings import HUGE_PAGE_BYTES, allocate_huge_pages, map_file
 from tideover.agent.cache.page_index import (
     Digests,
@@ -63,8 +64,8 @@ class PageStore:
     A reader keeps a reference to its pages, and uses locations only within `index.hold_locations`.
     """
 
-    def __init__(self, pool: BufferPool) -> None:
-        self.index = PageIndex()
+    def __init__(self, pool: BufferPool, cores: RankCores) -> None:
+        self.index = PageIndex(cores)
         self._pool = pool
         self._files = files = store_io.Files.create()
         files.memory_descriptor, files.disk_descriptor = create_memory_file("tideover-pages"), -1

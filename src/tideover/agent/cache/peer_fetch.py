@@ -40,7 +40,7 @@ from tideover.protocol.messages import Source
 from tideover.store.checkpoints import PieceEntry
 from tideover.store.digests import PART_BYTES, compute_part_digest, get_part
 from tideover.support.alignment import round_up
-from tideover.support.tasks import gather_all, run_in_thread
+from tideover.support.tasks import gather_all
 
 Item = TypeVar("Item")
 
@@ -95,7 +95,7 @@ class PeerFetch:
         await self._add_streams(sum(entry.byte_count for entry in layout.entries))
         async with self._reporting_corruption():
             self._pieces = await self._fetch_pieces(layout.entries)
-        await run_in_thread(self.pages.add_pieces, self._pieces)
+        await self._context.cache.cores.run_share(None, self.pages.add_pieces, self._pieces)
         return layout.entries
 
     async def fetch_pages(self, indices: list[Positions] | None = None) -> None:
@@ -232,7 +232,7 @@ class PeerFetch:
             if ordered:
                 self._receive_pages(connection, *ordered, scratch)
 
-        selections = await run_in_thread(select_missing)
+        selections = await self._context.cache.cores.run_share(None, select_missing)
         context.cache.note_fetch(self._key[1], self.pages)
         missing_count = sum(map(len, selections))
         missing_bytes = missing_count * PAGE_BYTES

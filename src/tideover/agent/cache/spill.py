@@ -66,7 +66,8 @@ async def prepare_capture(cache: BundleCache) -> None:
         await cache.scrub_pages()
         if not cache.stagings:
             newest = filter(None, map(cache.find_newest, cache.local_groups))
-            await cache.reserve_slots(sum(len(ids) for item in newest for ids in item.pages.ids))
+            bound = sum(len(ids) for item in newest for ids in item.pages.ids)
+            await cache.reserve_slots(max(bound, page_count + estimate_replica_pages(cache)))
 
 
 async def prepare_full_capture(cache: BundleCache, group: int) -> None:

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from tideover.agent.cache.bundle_pages import BundlePages, open_page_section
-from tideover.agent.cache.page_index import Extents, count_slots
+from tideover.agent.cache.page_index import Extents, PageIds, count_slots
 from tideover.agent.cache.page_store import PageStore
 from tideover.checkpoint.pages import ABSENT
 from tideover.support.libc import create_memory_file
@@ -52,15 +52,18 @@ class Staging:
         Raises:
             CacheError: The disk has deferred the error of a write.
         """
-        copied_count = 0
-        for piece, ids in zip(pieces, pages.ids, strict=True):
-            if reader := open_page_section(piece):
-                table = np.frombuffer(reader.locations, np.uint32)
-                indices = np.flatnonzero(table != ABSENT)
-                slots = table[indices].astype(np.int64)
-                table[:] = ABSENT
-                self._store.confirm_pages(ids[indices], slots)
-                copied_count += len(indices)
+
+        def adopt_piece(ids: PageIds, piece: memoryview) -> int:
+            if (reader := open_page_section(piece)) is None:
+                return 0
+            table = np.frombuffer(reader.locations, np.uint32)
+            indices = np.flatnonzero(table != ABSENT)
+            slots = table[indices].astype(np.int64)
+            table[:] = ABSENT
+            self._store.confirm_pages(ids[indices], slots)
+            return len(indices)
+
+        copied_count = sum(self._store.index.map_arrays(adopt_piece, pages.ids, pieces))
         pages.changed_count = copied_count if self.base else None
 
     def close(self) -> None:
