@@ -1,7 +1,8 @@
 """Executes `PublishOutput` for a job that runs in sandboxes.
 
 Each group stores its manifest of a commit. While the job runs, the node of the first group then
-publishes all files. At the finish, each group waits for all manifests and publishes its share.
+publishes all files. At the finish, that node combines the manifests into one record, for which each
+other group waits, and each group publishes its share. So the requests grow linearly with the nodes.
 """
 
 import contextlib
@@ -19,7 +20,13 @@ from tideover.checkpoint.piece import PieceLabel
 from tideover.errors import CorruptDataError
 from tideover.filesystem.content.piece import read_piece
 from tideover.filesystem.content.stored_records import get_record_prefix
-from tideover.filesystem.publication.manifests import read_manifests, upload_piece
+from tideover.filesystem.publication.manifests import (
+    CombinedManifests,
+    put_combined_manifests,
+    read_combined_manifests,
+    read_manifests,
+    upload_piece,
+)
 from tideover.filesystem.publication.output_tree import OutputTree
 from tideover.filesystem.publication.publishers import (
     FinalPublisher,
@@ -116,8 +123,9 @@ class FilePublications:
             return parse_epoch(newest_id) <= parse_epoch(output_id)
 
         context, delay = self._context, PollDelay(self._context)
-        while (tree := await context.call_store(self._read_tree, prefix)) is None:
-            if not await context.call_store(is_current):
+        read_tree = self._read_combined_tree if group else self._combine_manifests
+        while (tree := await context.call_store(read_tree, prefix)) is None:
+            if delay.is_at_maximum and not await context.call_store(is_current):
                 return
             await delay.sleep()
         if group == 0 and (links := tree.omitted_links):
@@ -190,6 +198,18 @@ class FilePublications:
         tree = OutputTree(store, self._settings, manifests, self._segments, self._pace)
         self._segments = tree.segments
         return tree
+
+    def _combine_manifests(self, prefix: str) -> OutputTree | None:
+        if (tree := self._read_tree(prefix)) is not None:
+            combined = CombinedManifests(tree.manifests, tree.segments)
+            put_combined_manifests(self._context.store, prefix, combined)
+        return tree
+
+    def _read_combined_tree(self, prefix: str) -> OutputTree | None:
+        store = self._context.store
+        if (combined := read_combined_manifests(store, prefix)) is None:
+            return None
+        return OutputTree(store, self._settings, combined.manifests, combined.segments, self._pace)
 
     def _pace(self, byte_count: int) -> None:
         if self._final_bucket is None:

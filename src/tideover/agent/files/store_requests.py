@@ -19,16 +19,23 @@ from tideover.store.base import Bytes, Store
 from tideover.store.commit_log import CommitLog
 
 FIRST_POLL_SECONDS = 0.02
+POLL_SECONDS_PER_GROUP = 0.005  # All groups together poll at most 200 times a second.
 # The hashing of large inputs leaves the disk and the store to a launch, a restore and the ranks.
 HASHING_DELAY_SECONDS, HASHING_TIME_SHARE = 10.0, 0.2
 
 
 class PollDelay:
-    """A delay that grows to the heartbeat's period."""
+    """A delay that grows to the heartbeat's period, or to more in a job of many groups."""
 
     def __init__(self, context: NodeContext) -> None:
-        self._seconds = FIRST_POLL_SECONDS
-        self._max_seconds = context.settings.parameters.heartbeat_seconds
+        parameters = context.settings.parameters
+        min_seconds = POLL_SECONDS_PER_GROUP * parameters.group_count
+        self._seconds = max(FIRST_POLL_SECONDS, min_seconds)
+        self._max_seconds = max(parameters.heartbeat_seconds, min_seconds)
+
+    @property
+    def is_at_maximum(self) -> bool:
+        return self._seconds >= self._max_seconds
 
     async def sleep(self) -> None:
         await asyncio.sleep(self._seconds)

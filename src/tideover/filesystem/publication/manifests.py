@@ -1,7 +1,8 @@
 """The groups' manifests in the store. A file's name and its stripes can be on any groups."""
 
-from collections.abc import Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
 import msgspec
@@ -12,15 +13,38 @@ from tideover.filesystem.content.stored_records import put_record, read_record
 from tideover.store.base import Store
 
 THREAD_COUNT = 8
+LOOKAHEAD_COUNT = 4
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
+
+
+class CombinedManifests(msgspec.Struct, frozen=True):
+    """All groups' manifests, and their segments by digest, which a reader gets in one request."""
+
+    manifests: list[GroupManifest]
+    segments: dict[bytes, bytes]
 
 
 def map_in_threads(function: Callable[[Item], Result], items: Iterable[Item]) -> list[Result]:
     """Return the result for each item. An exception cancels the calls that have not started."""
     with ThreadPoolExecutor(THREAD_COUNT, "tideover-files") as executor:
         return list(executor.map(function, items))
+
+
+def map_ahead(function: Callable[[Item], Result], items: Sequence[Item]) -> Iterator[Result]:
+    """Yield the result for each item, while up to `LOOKAHEAD_COUNT` later calls run."""
+    if len(items) <= 1:
+        yield from map(function, items)
+        return
+    with ThreadPoolExecutor(LOOKAHEAD_COUNT, "tideover-files") as executor:
+        futures = deque[Future[Result]]()
+        for item in items:
+            futures.append(executor.submit(function, item))
+            if len(futures) > LOOKAHEAD_COUNT:
+                yield futures.popleft().result()
+        while futures:
+            yield futures.popleft().result()
 
 
 def upload_piece(
@@ -49,3 +73,13 @@ def read_manifests(store: Store, prefix: str, group_count: int) -> list[GroupMan
     )
     manifests = [msgspec.msgpack.decode(item, type=GroupManifest) for item in records if item]
     return manifests if len(manifests) == group_count else None
+
+
+def put_combined_manifests(store: Store, prefix: str, combined: CombinedManifests) -> None:
+    put_record(store, f"{prefix}/all", combined)
+
+
+def read_combined_manifests(store: Store, prefix: str) -> CombinedManifests | None:
+    """Return what `put_combined_manifests` has written for `prefix`, or None."""
+    data = read_record(store, f"{prefix}/all")
+    return None if data is None else msgspec.msgpack.decode(data, type=CombinedManifests)

@@ -25,7 +25,7 @@ from tideover.filesystem.manifest import (
     list_published_files,
 )
 from tideover.filesystem.publication.links import resolve_links
-from tideover.filesystem.publication.manifests import map_in_threads
+from tideover.filesystem.publication.manifests import map_ahead, map_in_threads
 from tideover.filesystem.publication.paths import assign_output_paths
 from tideover.filesystem.settings import FileServerSettings
 from tideover.filesystem.tables import TableSet
@@ -55,6 +55,7 @@ class FileContents:
     """The bytes of a checkpoint's files. Methods block and are thread-safe.
 
     Attributes:
+        manifests: That of each group.
         segments: The tables' segments by digest. A later tree takes them as `known_segments`, which
             may also have chunks that the store lacks.
     """
@@ -69,7 +70,7 @@ class FileContents:
     ) -> None:
         self._store = store
         self._settings = settings
-        self._manifests = manifests
+        self.manifests = manifests
         self._consume = consume
         self._inputs = InputRegistry(store, settings, manifests[0].input_scope, consume)
         self._read_chunk = functools.lru_cache(CACHED_CHUNK_COUNT)(
@@ -103,13 +104,13 @@ class FileContents:
     def open_group_contents(self, group: int) -> "FileContents":
         """Return contents that use the records of `group` for the host's private files."""
         settings = msgspec.structs.replace(self._settings, group=group)
-        return FileContents(self._store, settings, self._manifests, self.segments, self._consume)
+        return FileContents(self._store, settings, self.manifests, self.segments, self._consume)
 
     def read_file(self, file: OutputFile) -> Iterator[Bytes]:
         """Yield the verified bytes of `file`."""
-        for part in file.parts:
+        for part, data in zip(file.parts, map_ahead(self.read_part, file.parts), strict=True):
             self._consume(part.size)
-            yield self.read_part(part)
+            yield data
 
     def is_stored(self, key: str, file: OutputFile) -> bool:
         """Return whether the object `key` has the bytes of `file`. This reads all of them."""
