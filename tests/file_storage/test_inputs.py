@@ -9,10 +9,11 @@ import stat
 import pytest
 from msgspec.structs import replace
 
-from tests.file_storage.harness import MIB, on_all_stores, wait_until
+from tests.file_storage.harness import JOB_ID, MIB, on_all_stores, wait_until
 from tideover.agent.files import store_requests
+from tideover.filesystem.content.stored_records import get_record_prefix
 from tideover.filesystem.inputs import registry, scanner, view
-from tideover.filesystem.inputs.records import SPAN_BYTES
+from tideover.filesystem.inputs.records import SPAN_BYTES, get_span_name
 
 LARGE_DATA = random.Random(0).randbytes(SPAN_BYTES + 2 * MIB)
 
@@ -244,3 +245,33 @@ async def test_new_and_removed_hard_links_are_no_change(job, large_input):
         os.unlink(job.directory / "other")
     os.unlink(job.directory / "cached")
     assert await group.host.read(bytes(large_input), 0, 10) == LARGE_DATA[:10]
+
+
+async def test_groups_that_read_an_input_at_once_upload_it_once(job, monkeypatch):
+    (path := job.launch_directory / "library.so").write_bytes(data := LARGE_DATA[: 3 * MIB])
+    await job.start(group_count=registry.MAX_UNCOORDINATED_GROUP_COUNT + 1)
+    monkeypatch.setattr(registry, "CREATOR_TIMEOUT_SECONDS", 3600)
+    digests = []
+    upload_chunk = registry.upload_chunk
+    monkeypatch.setattr(
+        registry,
+        "upload_chunk",
+        lambda store, digest, *rest: digests.append(digest) or upload_chunk(store, digest, *rest),
+    )
+
+    results = await asyncio.gather(*(g.host.read(bytes(path), 0, len(data)) for g in job.groups))
+
+    assert results == [data] * len(job.groups)
+    assert len(digests) == len(set(digests)) == 3
+
+
+async def test_input_is_read_although_its_first_reader_has_recorded_nothing(job, monkeypatch):
+    (path := job.launch_directory / "data.nml").write_bytes(b"dt = 1")
+    await job.start(group_count=registry.MAX_UNCOORDINATED_GROUP_COUNT + 1)
+    monkeypatch.setattr(registry, "CREATOR_TIMEOUT_SECONDS", 0.1)
+    entry = await job.groups[1].host.get_status(bytes(path))
+    prefix = f"{get_record_prefix(JOB_ID)}/inputs/{job.groups[1].host.scope}"
+    job.store.create(f"{prefix}/creators/{get_span_name(bytes(path), entry, 0)}", b"0")
+
+    assert await job.groups[1].host.read(bytes(path), 0, 100) == b"dt = 1"
+    assert len(job.store.list_keys(f"{prefix}/creators")) == 1

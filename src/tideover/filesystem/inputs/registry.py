@@ -45,6 +45,8 @@ from tideover.store.base import Store
 
 INBOX_DIRECTORY_NAME = "inbox"
 BATCH_SPAN_COUNT = 16
+MAX_UNCOORDINATED_GROUP_COUNT = 4
+FIRST_POLL_SECONDS, CREATOR_TIMEOUT_SECONDS = 0.05, 2.0
 
 _entry_decoder: msgspec.msgpack.Decoder[InputEntry | None] = msgspec.msgpack.Decoder(
     InputEntry | None
@@ -120,7 +122,13 @@ class InputRegistry:
             digest_block = self._upload_block if may_store else compute_digest
             return InputSpan(tuple(map(digest_block, blocks)), may_store)
 
-        key = f"{self._prefix}/spans/{get_span_name(path, entry, index)}"
+        name = get_span_name(path, entry, index)
+        key = f"{self._prefix}/spans/{name}"
+        if may_store and self._settings.group_count > MAX_UNCOORDINATED_GROUP_COUNT:
+            data = read_record(self._store, key) or self._wait_for_creator(name, key)
+            if data is not None:
+                self._store.sync_keys([key])
+                return data
         return read_or_create_record(self._store, key, create_span)
 
     def list_unhashed_batches(self) -> list[tuple[bytes, InputEntry, int]]:
@@ -204,6 +212,20 @@ class InputRegistry:
     def list_entries(self, path: bytes) -> dict[bytes, InputEntry]:
         """Return the recorded entries of the directory `path`."""
         return self._find_directory(path, b"").entries if self.find_status(path) else {}
+
+    def _wait_for_creator(self, name: str, key: str) -> bytes | None:
+        """Return the record `key`, or None if this group is the first to ask, or after a timeout.
+
+        All groups load the same libraries at the same time, and each would upload them.
+        """
+        group = b"%d" % self._settings.group
+        if self._store.create(f"{self._prefix}/creators/{name}", group) == group:
+            return None
+        deadline, seconds = time.monotonic() + CREATOR_TIMEOUT_SECONDS, FIRST_POLL_SECONDS
+        while (data := read_record(self._store, key)) is None and time.monotonic() < deadline:
+            time.sleep(seconds)
+            seconds *= 1.5
+        return data
 
     def _get_batch_key(self, path: bytes, entry: InputEntry, batch_index: int) -> str:
         return f"{self._prefix}/digests/{get_span_name(path, entry, batch_index)}"
