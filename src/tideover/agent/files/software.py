@@ -101,8 +101,14 @@ def _compare_files(
             return bool(expected.digest) and expected.digest == _compute_digest(path, file)
         return (file.size, file.mtime_seconds) == (expected.size, expected.mtime_seconds)
 
+    def describe_difference(path: bytes) -> str:
+        expected, file = first.get(path), present.get(path)
+        if expected and file and not expected.digest and expected.size == file.size:
+            return "has another modification time, and its content is not compared"
+        return "was edited, added or removed on one of them"
+
     return [
-        f"the file {os.fsdecode(path)!a} was edited, added or removed on one of them"
+        f"the file {os.fsdecode(path)!a} {describe_difference(path)}"
         for path in sorted({*first, *present})
         if not is_equal(path)
     ]
