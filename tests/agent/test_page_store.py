@@ -4,6 +4,7 @@ import asyncio
 import os
 import random
 from collections import Counter
+from threading import Event
 
 import numpy as np
 import pytest
@@ -183,6 +184,37 @@ def test_shrinking_cache_moves_the_pages_of_an_unfinished_fetch(tmp_path):
         assert await read_pages(cache, bundle) == [create_state(1)]
 
     asyncio.run(run())
+
+
+def test_cancelled_verification_keeps_its_bundle_until_its_threads_end(tmp_path, monkeypatch):
+    context, has_started, may_continue = create_context(tmp_path), Event(), Event()
+    cache = context.cache
+    verify_pages = cache.page_store.verify_pages
+
+    def verify_later(*arguments):
+        has_started.set()
+        may_continue.wait()
+        return verify_pages(*arguments)
+
+    async def run():
+        task = asyncio.create_task(
+            cache.verify(await capture_pages(cache, ("a", 0), create_state(1)))
+        )
+        await asyncio.to_thread(has_started.wait)
+        task.cancel()
+        await asyncio.wait([task])
+        cache.release(("a", 0))
+        assert count_used_slots(cache) == STATIC_COUNT + CHANGED_COUNT
+        may_continue.set()
+        await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
+        await asyncio.sleep(0)
+        assert count_used_slots(cache) == 0
+
+    monkeypatch.setattr(cache.page_store, "verify_pages", verify_later)
+    try:
+        asyncio.run(run())
+    finally:
+        may_continue.set()
 
 
 def test_scrub_finds_a_damaged_static_page(tmp_path):

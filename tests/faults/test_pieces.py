@@ -96,6 +96,20 @@ def test_damaged_cache_is_replaced_by_the_other_copy(job, name, damage):
     assert damaged.id in job.launcher.stderr
 
 
+def test_damaged_static_pages_are_replaced_while_the_job_runs(job):
+    """Later checkpoints share those pages, and the partner has them, so none is copied again."""
+    job.start_workload("--checkpoint-interval=10ms", "--store-interval=1h", LONG_TIMEOUT, nodes=2)
+    job.wait_for_commit()
+    damaged, partner = (node for node in job.wait_for_commit().nodes if node.ranks)
+    damage_cache(damaged, PAGES, corrupt_each_page)
+    job.wait_for_events(history.BundleReleased, 1, lambda entry: entry.is_corrupt)
+    for _ in range(4):
+        job.wait_for_commit()
+    os.killpg(partner.pid, signal.SIGKILL)
+    job.wait_for_events(history.RecoveryFinished, 2)
+    assert job.verify()["revocation_count"] == 0
+
+
 def test_commit_whose_last_copy_is_corrupt_is_revoked(job):
     job.start_workload(*ONE_CHECKPOINT, "--failure-timeout=2s")
     status = job.wait_for_status(lambda status: status.step > status.committed_step > 0)

@@ -261,6 +261,13 @@ class BundleCache:
 
     async def verify_pages(self, bundle: Bundle, batches: list[Batch]) -> bool:
         """Hash some pages of a pinned bundle. Report every held bundle that loses a page."""
+        # Its threads would condemn intact pages if the cancelled caller released the bundle.
+        bundle.reference_count += 1
+        task = asyncio.create_task(self._verify_pages(bundle, batches))
+        task.add_done_callback(lambda _: self.unpin(bundle))
+        return await asyncio.shield(task)
+
+    async def _verify_pages(self, bundle: Bundle, batches: list[Batch]) -> bool:
         digests = list(map(get_page_digests, bundle.list_views()))
 
         def verify_batch(batch: Batch) -> bool:
@@ -290,8 +297,10 @@ class BundleCache:
                 selections = bundle.pages.select_slice(self._scrub_counts[group], SCRUB_SLICE_COUNT)
                 with self.unpinning(self.pin(bundle.key)):
                     # A damaged table of digests would condemn intact pages.
-                    if await self.verify(bundle, includes_pages=False):
-                        await self.verify_pages(bundle, split_batches(selections, 1))
+                    has_valid_pieces = await self.verify(bundle, includes_pages=False)
+                    batches = split_batches(selections, 1)
+                    if has_valid_pieces and not await self.verify_pages(bundle, batches):
+                        await self.verify(bundle)  # The next capture must not share other damage.
 
     def report_corruption(self, bundle: Bundle) -> None:
         """Tell the protocol, which releases the bundle unless another copy has replaced it."""

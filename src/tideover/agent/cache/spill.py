@@ -87,7 +87,7 @@ async def prepare_load(cache: BundleCache, bundle: Bundle) -> None:
     while True:
         await run_in_thread(pool.update_budget)
         if pool.memory_bytes > pool.memory_budget_bytes:
-            await shrink_cache(cache)
+            await asyncio.shield(shrink_cache(cache))  # The load can be cancelled.
         is_blocked = cache.page_store.index.count_retired_slots() or cache.transfer_count
         is_excessive = pool.memory_bytes > pool.memory_budget_bytes
         if not (is_excessive and is_blocked) or time.monotonic() > deadline:
