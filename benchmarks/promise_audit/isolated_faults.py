@@ -115,8 +115,8 @@ class IsolatedFaults:
         """Flip one bit in the largest object of the newest commit in the store."""
         directory = self._job.store_path / JOB_NAME
         commit = next(c for c in read_log(directory)[-1]["commits"] if c["level"] == "store")
-        paths = directory.glob(f"checkpoints/*/{commit['checkpoint_id']}/*")
-        path = max(paths, key=lambda path: path.stat().st_size)
+        paths = directory.glob(f"checkpoints/*/{commit['checkpoint_id']}/**/*")
+        path = max(filter(Path.is_file, paths), key=lambda path: path.stat().st_size)
         data = bytearray(path.read_bytes())
         data[len(data) // 3] ^= 1
         path.write_bytes(data)

@@ -92,7 +92,7 @@ def test_pages_survive_the_store_and_interrupted_downloads(tmp_path):
 )
 def test_damaged_pages_in_the_store_are_refused(tmp_path, damage):
     asyncio.run(upload_pages(create_context(tmp_path)))
-    path = next(tmp_path.rglob("0-0.pages"))
+    path = next(tmp_path.rglob("*.pages"))
     path.write_bytes(damage(path.read_bytes()))
     with pytest.raises(CorruptDataError, match="does not match"):
         asyncio.run(fetch_pages(create_context(tmp_path)))
@@ -107,7 +107,8 @@ def test_damaged_page_is_not_uploaded(tmp_path):
     context = create_context(tmp_path)
     with pytest.raises(CorruptDataError):
         asyncio.run(run())
-    assert not [*tmp_path.rglob("0-0.pages"), *tmp_path.rglob("index/*")]
+    assert not any(b"\xee" * 4096 in path.read_bytes() for path in tmp_path.rglob("*.pages"))
+    assert not list(tmp_path.rglob("index/*"))
 
 
 def test_download_without_progress_fails_so_that_a_peer_can_be_tried(tmp_path):

@@ -37,8 +37,9 @@ def test_corrupt_download_of_a_piece_revokes_no_commit(job):
         is_piece = (
             request.method == "GET" and request.key.endswith((".piece", ".pages")) and response.body
         )
-        if is_armed and is_piece and request.key not in corrupted_keys:
-            corrupted_keys.add(request.key)
+        read = (request.key, request.headers.get("Range"))  # A pack's digests are read separately.
+        if is_armed and is_piece and read not in corrupted_keys:
+            corrupted_keys.add(read)
             response.body = bytes([response.body[0] ^ 1]) + response.body[1:]
         return response
 

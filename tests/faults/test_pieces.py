@@ -60,8 +60,8 @@ def damage_cache(node, name, damage):
 @pytest.mark.parametrize(
     ("name", "damage"),
     [
-        ("2-0.pages", corrupt_file),
-        ("2-0.pages", truncate_file),
+        ("2/*.pages", corrupt_file),
+        ("2/*.pages", truncate_file),
         ("2-0.piece", corrupt_each_page),
         ("index/2.json", negate_size_in_index),
     ],
@@ -73,7 +73,8 @@ def test_damaged_store_piece_falls_back_to_the_older_commit(job, name, damage):
     job.launcher.process.terminate()
     assert job.launcher.wait() == 130
     newest, older = CommitLog(job.store).read_tail().commits
-    damage(next(job.store_path.rglob(f"{newest.checkpoint_id}/{name}")))
+    for path in job.store_path.rglob(f"{newest.checkpoint_id}/{name}"):
+        damage(path)
     job.store.put("heartbeats/node-0", b"corrupt")
     job.start_workload(*FREQUENT_CHECKPOINTS)
     assert job.verify(may_repeat_lines=True)["revocation_count"] == 1

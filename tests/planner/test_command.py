@@ -135,8 +135,8 @@ def test_a_finished_job_gives_the_inputs(job, read_plan):
     inputs, origins = plan["inputs"], plan["origins"]
     assert (inputs["node_count"], inputs["ranks_per_node"]) == (6, 1)
     # The size is that of an image with its interpreter, not that of the final state alone.
-    pieces = (job.store_path / JOB_NAME / "checkpoints").rglob("*.pages")
-    image_bytes = max(path.stat().st_size for path in pieces)
+    bundles = (job.store_path / JOB_NAME / "checkpoints").glob("*/*/[01]")
+    image_bytes = max(sum(path.stat().st_size for path in item.iterdir()) for item in bundles)
     assert image_bytes > 5 * 8 * 64**3
     assert inputs["state_bytes"] == pytest.approx(image_bytes, rel=0.1)
     assert inputs["duration_seconds"] == pytest.approx(150 * inputs["step_seconds"])

@@ -63,6 +63,20 @@ def test_round_trip(store, size):
         assert b"".join(store.get_stream("a/b", offset)) == data[offset:]
 
 
+@pytest.mark.parametrize("size", [1, 2 * PART_SIZE + 1])
+def test_copy_outlives_the_replacement_and_deletion_of_its_source(store, size):
+    data = random.Random(size).randbytes(size)
+    store.put_stream("a/b", [data])
+    for _ in range(2):
+        store.copy("a/b", "c/d/e")
+    store.put("a/b", b"replaced")
+    store.delete_prefix("a")
+    assert store.get("c/d/e") == data
+    with pytest.raises(StoreError):
+        store.copy("a/b", "f")
+    assert store.list_keys("") == ["c/d/e"]
+
+
 def test_parts_may_be_typed_views_of_a_reused_buffer(store):
     def generate_parts():
         array = np.empty((2, 3))

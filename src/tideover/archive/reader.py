@@ -10,20 +10,19 @@ import numpy as np
 from tideover.archive.indexes import RankImage
 from tideover.archive.released import piece as released
 from tideover.archive.released.jobs import is_released_checkpoint
-from tideover.checkpoint.pages import DIGEST_BYTES, PAGE_BYTES, ZERO_DIGEST, PageReader
+from tideover.archive.stored_pages import Pages, StoredPages
+from tideover.checkpoint.pages import PAGE_BYTES, ZERO_DIGEST, PageReader
 from tideover.checkpoint.piece import PieceLabel, PieceReader
 from tideover.errors import ConfigurationError, CorruptDataError, TideoverError
 from tideover.image.records import Image, decode_image
 from tideover.mpi.hosting.saved_format import SavedGroup, decode_group
-from tideover.paging import hash_pages
 from tideover.protocol.records import EXECUTABLE_KEY, Commit, EarlierCommit, JobDescription
 from tideover.store.base import RejectedRequestError, Store
 from tideover.store.checkpoints import CheckpointStore, PieceEntry
 from tideover.store.commit_log import CommitLog
-from tideover.store.digests import PART_BYTES
 from tideover.store.directory import MissingRootError
 from tideover.store.location import open_store
-from tideover.support.libc import get_address
+from tideover.store.packs import Indices, PackStore, find_digests
 
 MAX_ATTEMPT_COUNT = 5
 
@@ -151,6 +150,10 @@ class CheckpointReader:
         self._checkpoints = CheckpointStore(job.store, description.job_id)
         self.read_entries = functools.cache(self._read_entries)
         self._open_group, self._lock = functools.lru_cache(1)(self._read_group), threading.Lock()
+        packs = PackStore(job.store, description.job_id)
+        self._open_pages = functools.lru_cache(2)(
+            lambda group: StoredPages(packs, (commit.checkpoint_id, group))
+        )
         self.is_released = is_released_checkpoint(description, commit.checkpoint_id)
         if self.is_released:
             identity = description.upgrade.identity if description.upgrade else description.identity
@@ -220,20 +223,18 @@ class CheckpointReader:
         reader = PageReader(section)
         if not self.read_entries(group)[index].page_count:
             return reader
-        digests = np.frombuffer(reader.digests, f"V{DIGEST_BYTES}")
-        _, first_uses, distinct_indices = np.unique(digests, return_index=True, return_inverse=True)
-        positions = np.sort(first_uses[digests[first_uses] != np.void(ZERO_DIGEST)])
-        sources = first_uses[distinct_indices]
-        pages = np.zeros((len(digests), PAGE_BYTES), np.uint8)
+        digests = np.frombuffer(reader.digests, np.int64).reshape(-1, 2)
+        sources = find_digests(digests, digests)
+        is_zero = (digests == np.frombuffer(ZERO_DIGEST, np.int64)).all(axis=1)
+        positions = np.flatnonzero((sources == np.arange(len(digests))) & ~is_zero)
+        pages, stored = np.zeros((len(digests), PAGE_BYTES), np.uint8), self._open_pages(group)
 
-        def accept_pages(start: int, data: memoryview) -> bool:
-            selected = positions[start : start + len(data) // PAGE_BYTES]
-            pages[selected] = np.frombuffer(data, np.uint8).reshape(-1, PAGE_BYTES)
-            return hash_pages(get_address(data), len(selected)) == bytes(digests[selected])
+        def accept_pages(indices: Indices, buffer: Pages, rows: Indices) -> None:
+            pages[positions[indices]] = buffer[rows]
 
-        key, buffer = (self.commit.checkpoint_id, group), memoryview(bytearray(PART_BYTES))
         try:
-            self._checkpoints.download_pages(key, index, len(positions), buffer, accept_pages)
+            for page_range in stored.find_ranges(digests[positions]):
+                stored.download_range(page_range, accept_pages, lambda _: None)
         except CorruptDataError as error:
             raise self._explain_error(error) from error
         return PageReader(

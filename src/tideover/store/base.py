@@ -68,7 +68,14 @@ class Store(ABC):
     def put_stream(self, key: str, parts: Iterable[Bytes], *, byte_count: int = 0) -> None:
         """Write or replace the object. An exception from `parts` leaves `key` unchanged.
 
-        S3 needs the total `byte_count` for an object of more than 83 GB.
+        `parts` may reuse its buffer. S3 needs the total `byte_count` for an object above 83 GB.
+        """
+
+    @abstractmethod
+    def copy(self, source_key: str, key: str) -> None:
+        """Copy an object of up to 5 GB within the store. An existing `key` may stay as it is.
+
+        The copy outlives its source, but may share its disk blocks, and so any damage to them.
         """
 
     @abstractmethod

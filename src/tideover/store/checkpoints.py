@@ -1,8 +1,8 @@
-"""Store-level checkpoints: objects for each piece and its pages, and last a bundle's index."""
+"""Store-level checkpoints: an object for each piece, the `packs`, and last a bundle's index."""
 
 import contextlib
 import re
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 
 import msgspec
 import xxhash
@@ -30,7 +30,7 @@ Pace = Callable[[int], None]
 
 
 class PieceEntry(msgspec.Struct, frozen=True, omit_defaults=True):
-    """The size and the digest of one rank's piece, and its pages that are stored beside it."""
+    """The size and the digest of one rank's piece, and the number of its distinct pages."""
 
     byte_count: int
     digest: str
@@ -50,12 +50,33 @@ def compute_bundle_digest(key: BundleKey, entries: Sequence[PieceEntry]) -> str:
     return xxhash.xxh3_128_hexdigest("\n".join(lines).encode())
 
 
+def get_checkpoint_prefix(job_id: str) -> str:
+    """Return the directory of a job's checkpoints."""
+    return f"checkpoints/{job_id}"
+
+
+def stream_object(
+    store: Store, key: str, offset: int, handle_error: Callable[[StoreError], None] | None
+) -> Iterator[Bytes]:
+    """Like `Store.get_stream`. If `handle_error` returns, the download resumes where it stopped."""
+    while True:
+        try:
+            for data in store.get_stream(key, offset):
+                offset += len(data)
+                yield data
+            return
+        except StoreError as error:
+            if handle_error is None:
+                raise
+            handle_error(error)
+
+
 class CheckpointStore:
     """The checkpoints of one job. Methods block, are thread-safe and raise `StoreError`."""
 
     def __init__(self, store: Store, job_id: str) -> None:
         self._store = store
-        self._prefix = f"checkpoints/{job_id}"
+        self._prefix = get_checkpoint_prefix(job_id)
 
     def upload_piece(
         self, key: BundleKey, index: int, data: memoryview, digest: str, pace: Pace
@@ -76,54 +97,8 @@ class CheckpointStore:
             self._get_piece_key(key, index), iterate_parts(), byte_count=len(data)
         )
 
-    def upload_pages(
-        self, key: BundleKey, index: int, parts: Iterable[memoryview], page_count: int
-    ) -> None:
-        """Write a piece's distinct pages that are not zero, in the order of their first uses."""
-        self._store.put_stream(
-            self._get_pages_key(key, index), parts, byte_count=page_count * PAGE_SIZE
-        )
-
-    def download_pages(
-        self,
-        key: BundleKey,
-        index: int,
-        page_count: int,
-        buffer: memoryview,
-        accept_pages: Callable[[int, memoryview], bool],
-        handle_error: Callable[[StoreError], None] | None = None,
-    ) -> None:
-        """Invert `upload_pages`, one `buffer` at a time. See `download_piece`.
-
-        `accept_pages` gets the index of a first page and the filled part of `buffer`. It returns
-        whether the pages have their digests, and may get a page again.
-        """
-        pages_key, byte_count = self._get_pages_key(key, index), page_count * PAGE_SIZE
-        message = f"{pages_key} in the store does not match its digests"
-
-        def download_once() -> None:
-            offset = filled_bytes = 0
-            try:
-                for received in self._stream_object(pages_key, handle_error):
-                    data = memoryview(received)
-                    while data:
-                        end = min(len(buffer), byte_count - offset)
-                        if not (size := min(len(data), end - filled_bytes)):
-                            raise CorruptDataError(f"{message}: it exceeds {byte_count} bytes")
-                        buffer[filled_bytes : filled_bytes + size], data = data[:size], data[size:]
-                        if (filled_bytes := filled_bytes + size) == end:
-                            if not accept_pages(offset // PAGE_SIZE, buffer[:end]):
-                                raise CorruptDataError(f"{message} from byte {offset} on")
-                            offset, filled_bytes = offset + end, 0
-            except FileNotFoundError:
-                raise CorruptDataError(f"{pages_key} is missing from the store") from None
-            if offset != byte_count:
-                raise CorruptDataError(f"{message}: it has fewer than {byte_count} bytes")
-
-        repeat_failed_read(download_once)
-
     def write_index(self, key: BundleKey, entries: Sequence[PieceEntry]) -> None:
-        """Mark a bundle as complete, after all of its pieces were uploaded."""
+        """Mark a bundle as complete, after all of its pieces and packs were uploaded."""
         self._store.put(self._get_index_key(key), msgspec.json.encode(entries))
 
     def write_probe(self, key: BundleKey) -> None:
@@ -202,7 +177,7 @@ class CheckpointStore:
         offset = 0
         part_digests: list[bytes] = []
         try:
-            for data in self._stream_object(piece_key, handle_error):
+            for data in stream_object(self._store, piece_key, 0, handle_error):
                 pace(len(data))
                 start, offset = offset, offset + len(data)
                 if offset > len(destination):
@@ -249,26 +224,8 @@ class CheckpointStore:
                 self._store.delete_prefix(f"{self._prefix}/{checkpoint_id}")
         self._store.delete_old_versions(self._prefix)
 
-    def _stream_object(
-        self, object_key: str, handle_error: Callable[[StoreError], None] | None
-    ) -> Iterator[Bytes]:
-        offset = 0
-        while True:
-            try:
-                for data in self._store.get_stream(object_key, offset):
-                    offset += len(data)
-                    yield data
-                return
-            except StoreError as error:
-                if handle_error is None:
-                    raise
-                handle_error(error)
-
     def _get_piece_key(self, key: BundleKey, index: int) -> str:
         return f"{self._prefix}/{key[0]}/{key[1]}-{index}.piece"
-
-    def _get_pages_key(self, key: BundleKey, index: int) -> str:
-        return f"{self._prefix}/{key[0]}/{key[1]}-{index}.pages"
 
     def _get_probe_key(self, key: BundleKey) -> str:
         return f"{self._prefix}/{key[0]}/{key[1]}.probe"

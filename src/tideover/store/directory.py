@@ -131,6 +131,14 @@ class DirectoryStore(Store):
         if not self._put(key, parts, guard=None):
             raise StoreError(f"cannot write {self.root / key}: its staged file was removed")
 
+    def copy(self, source_key: str, key: str) -> None:
+        """Make a hard link. No write changes a file that has a key."""
+        source_path = self._get_path(source_key)
+        with translate_os_errors("copy", source_path):
+            self._revalidate(source_path.parent)
+            if self.link_staged_file(source_path, key):
+                sync_path(self._get_path(key))  # Its link count has changed.
+
     def put_hint(self, key: str, data: Bytes) -> None:
         with self.create_staged_file() as staged_file:
             staged_file.write(data)

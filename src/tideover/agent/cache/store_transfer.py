@@ -1,26 +1,36 @@
 """Copies bundles between the cache and the store, in threads."""
 
 import asyncio
+import functools
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from typing import TypeVar
 
 import numpy as np
 
 from tideover.agent.cache.buffers import Buffer
 from tideover.agent.cache.bundle_pages import BundlePages, get_page_digests
 from tideover.agent.cache.bundles import Bundle, split_indices
+from tideover.agent.cache.page_index import Digests, PageIds, Positions
 from tideover.agent.cache.page_store import create_scratch
 from tideover.agent.context import NodeContext
+from tideover.archive.stored_pages import PageRange, Pages, StoredPages
 from tideover.errors import CorruptDataError, StoreError
 from tideover.paging import hash_pages
 from tideover.paging.slots import MISSING, PAGE_BYTES
 from tideover.protocol.identifiers import BundleKey
+from tideover.store.base import Bytes
 from tideover.store.checkpoints import CheckpointStore, PieceEntry
+from tideover.store.commit_log import CommitLog
 from tideover.store.digests import PART_BYTES
+from tideover.store.pack_plan import PackPlan, find_reusable_packs, plan_packs
+from tideover.store.packs import Indices, Pack, PackStore, create_pack
 from tideover.store.s3_settings import CONCURRENT_PART_COUNT, PART_SIZE
 from tideover.store.throttle import TokenBucket
 from tideover.store.upload_window import UploadWindow
+from tideover.support.alignment import round_up
 from tideover.support.libc import get_address
 from tideover.support.tasks import gather_all, run_in_thread
 
@@ -34,9 +44,37 @@ MAX_IN_FLIGHT_BYTES = STREAM_COUNT * (CONCURRENT_PART_COUNT + 2) * PART_SIZE
 # A rate is reported once this share of the bundle, and `MAX_IN_FLIGHT_BYTES`, have moved at it.
 MIN_MEASURED_SHARE = 0.05
 
+Item = TypeVar("Item")
+
 
 class TransferCancelledError(Exception):
     """The transfer is no longer needed."""
+
+
+async def _run_streams(transfer: Callable[[Item], Awaitable[None]], items: Sequence[Item]) -> None:
+    """Transfer `items` in order, `STREAM_COUNT` at a time. None starts after a failure."""
+    queue = deque(items)
+
+    async def run_stream() -> None:
+        try:
+            while queue:
+                await transfer(queue.popleft())
+        finally:
+            queue.clear()
+
+    await gather_all(run_stream() for _ in range(min(STREAM_COUNT, len(items))))
+
+
+def _gather_pages(
+    pages: BundlePages, pieces: Sequence[memoryview], selections: Sequence[Positions]
+) -> tuple[PageIds, Digests]:
+    """Return the ids and the digests of the selected pages of all pieces."""
+    ids = [item.take(indices) for item, indices in zip(pages.ids, selections, strict=True)]
+    digests = [
+        get_page_digests(piece).take(indices, axis=0)
+        for piece, indices in zip(pieces, selections, strict=True)
+    ]
+    return np.concatenate(ids), np.concatenate(digests)
 
 
 class StoreFetch:
@@ -67,18 +105,12 @@ class StoreFetch:
         """Return the entries of the verified pieces."""
         # A corrupt size must not reach the allocator.
         entries = await run_in_thread(self._checkpoints.read_index, self._key, verify_entries)
-        sizes = [entry.total_bytes for entry in entries]
-        shares = split_indices(sizes, STREAM_COUNT)
+        shares = split_indices([entry.byte_count for entry in entries], STREAM_COUNT)
         await gather_all(run_in_thread(self._download, share, entries) for share in shares)
         views = [self.buffers[index].view[: item.byte_count] for index, item in enumerate(entries)]
         await run_in_thread(self.pages.add_pieces, views)
         self._context.cache.note_fetch(self._key[1], self.pages)
-
-        def download_pages(indices: Sequence[int]) -> None:
-            for index in indices:
-                self._download_pages(index, views[index])
-
-        await gather_all(run_in_thread(download_pages, share) for share in shares)
+        await self._download_pages(views)
         return entries
 
     def _download(self, indices: Sequence[int], entries: list[PieceEntry]) -> None:
@@ -90,24 +122,23 @@ class StoreFetch:
                 self._key, index, view, entry.digest, self._pace, self._wait_for_retry
             )
 
-    def _download_pages(self, index: int, piece: memoryview) -> None:
-        store, stored = self._context.cache.page_store, self.pages.select_stored(index)
-        digests, ids = get_page_digests(piece)[stored], self.pages.ids[index][stored]
+    async def _download_pages(self, pieces: list[memoryview]) -> None:
+        """Download only what the node lacks, which an earlier attempt may have reduced."""
+        context, store = self._context, self._context.cache.page_store
+        packs = PackStore(context.store, context.job_id, self._wait_for_retry)
+        stored = StoredPages(packs, self._key)
+        selections = await run_in_thread(self.pages.select_missing)
+        ids, digests = await run_in_thread(_gather_pages, self.pages, pieces, selections)
 
-        def accept_pages(start: int, data: memoryview) -> bool:
-            self._pace(len(data))
-            address, end = get_address(data), start + len(data) // PAGE_BYTES
-            if hash_pages(address, end - start) != digests[start:end].tobytes():
-                return False
-            positions = np.flatnonzero(store.index.get_locations(ids[start:end]) == MISSING)
-            store.write_pages(ids[start + positions], address + positions * PAGE_BYTES)
-            return True
+        def accept_pages(indices: Indices, buffer: Pages, rows: Indices) -> None:
+            is_missing = store.index.get_locations(ids[indices]) == MISSING
+            addresses = buffer.ctypes.data + rows[is_missing] * PAGE_BYTES
+            store.write_pages(ids[indices[is_missing]], addresses)
 
-        if not store.index.has_pages(ids):
-            buffer = create_scratch(PART_PAGES)
-            self._checkpoints.download_pages(
-                self._key, index, len(ids), buffer, accept_pages, self._wait_for_retry
-            )
+        async def download_range(page_range: PageRange) -> None:
+            await run_in_thread(stored.download_range, page_range, accept_pages, self._pace)
+
+        await _run_streams(download_range, await run_in_thread(stored.find_ranges, digests))
 
     def _wait_for_retry(self, error: StoreError) -> None:
         if self._is_cancelled or not self._has_progress:
@@ -150,8 +181,9 @@ class UploadMeter:
 
 
 class Upload:
-    """Uploads one pinned bundle, retrying each piece until the store takes it.
+    """Uploads one pinned bundle, retrying each object until the store takes it.
 
+    It uploads only the pages that neither an earlier attempt nor a reusable pack has stored.
     It follows the rate of `flush_bucket`, or without one the store's latency.
     """
 
@@ -159,6 +191,7 @@ class Upload:
         self._context = context
         self.meter = UploadMeter(bundle.count_stored_bytes())
         self._checkpoints = CheckpointStore(context.store, context.job_id)
+        self._packs = PackStore(context.store, context.job_id)
         self._bundle = bundle
         self._flush_bucket = flush_bucket
         self._window = UploadWindow(lambda: self._checkpoints.write_probe(bundle.key))
@@ -173,17 +206,8 @@ class Upload:
         """Return when the bundle is durable."""
         bundle, call_store = self._bundle, self._context.call_store
         entries = await bundle.entries
-
-        async def upload_share(indices: Sequence[int]) -> None:
-            for index in indices:
-                self._cpus = self._context.cache.cores.list_cpus()
-                await call_store(self._upload_piece, index, entries[index].digest)
-                if entries[index].page_count:
-                    await call_store(self._upload_pages, index)
-
-        shares = split_indices([entry.total_bytes for entry in entries], STREAM_COUNT)
         # `UploadStarted` is durable before the index, from which a new coordinator may commit.
-        await gather_all([self._context.save_events(), *map(upload_share, shares)])
+        await gather_all([self._context.save_events(), self._upload_objects(entries)])
         # The next node's upload starts after this one, so the last parts' time must pass too.
         end_time = time.monotonic() + self._flush_bucket.get_backlog_seconds()
         while (
@@ -193,28 +217,61 @@ class Upload:
             self._check_cancellation()
         await call_store(self._write_index, entries)
 
-    def _upload_piece(self, index: int, digest: str) -> None:
+    async def _upload_objects(self, entries: list[PieceEntry]) -> None:
+        bundle, call_store = self._bundle, self._context.call_store
+        selections = await run_in_thread(bundle.pages.select_distinct)
+        views = bundle.list_views()
+        ids, digests = await run_in_thread(_gather_pages, bundle.pages, views, selections)
+        plan = await call_store(self._plan_packs, ids, digests) if len(ids) else PackPlan([], [])
+
+        def upload_pages(indices: Indices) -> None:
+            self._upload_pack(create_pack(bundle.key, digests.take(indices, axis=0)), ids[indices])
+
+        async def reuse_pack(item: tuple[Pack, Indices]) -> None:
+            self._check_cancellation()
+            if not await call_store(self._packs.copy_pack, item[0], bundle.key):
+                plan.uploads.append(item[1])
+
+        async def upload_object(upload: Callable[[], None]) -> None:
+            self._cpus = self._context.cache.cores.list_cpus()
+            await call_store(upload)
+
+        await _run_streams(reuse_pack, plan.copies)
+        uploads = [functools.partial(self._upload_piece, *item) for item in enumerate(entries)]
+        uploads += [functools.partial(upload_pages, indices) for indices in plan.uploads]
+        await _run_streams(upload_object, uploads)
+
+    def _plan_packs(self, ids: PageIds, digests: Digests) -> PackPlan:
+        self._check_cancellation()
+        context, packs, key = self._context, self._packs, self._bundle.key
+        stored = packs.read_packs(key, packs.list_names(key))
+        packs.sync_packs(stored)
+        reusable = find_reusable_packs(packs, CommitLog(context.store), key)
+        is_shared = context.cache.page_store.index.get_shared_flags(ids)
+        return plan_packs(digests, is_shared, stored, reusable, STREAM_COUNT)
+
+    def _upload_piece(self, index: int, entry: PieceEntry) -> None:
         view = self._bundle.get_view(index)
         pace = self._create_pace(len(view))
-        self._checkpoints.upload_piece(self._bundle.key, index, view, digest, pace)
+        self._checkpoints.upload_piece(self._bundle.key, index, view, entry.digest, pace)
 
-    def _upload_pages(self, index: int) -> None:
-        bundle, store = self._bundle, self._context.cache.page_store
-        ids, digests = bundle.pages.ids[index], get_page_digests(bundle.get_view(index))
-        positions = bundle.pages.select_stored(index)
-        pace = self._create_pace(len(positions) * PAGE_BYTES)
+    def _upload_pack(self, pack: Pack, ids: PageIds) -> None:
+        store, pace = self._context.cache.page_store, self._create_pace(pack.byte_count)
 
-        def iterate_parts() -> Iterator[memoryview]:
-            for start in range(0, len(positions), PART_PAGES):
-                selected = positions[start : start + PART_PAGES]
-                pace(len(selected) * PAGE_BYTES)
-                part = create_scratch(len(selected))  # The store's client may keep it.
-                store.read_pages(ids[selected], part)
-                if hash_pages(get_address(part), len(selected)) != digests[selected].tobytes():
-                    raise CorruptDataError(f"a page of piece {index} of {bundle.key} has changed")
+        def iterate_parts() -> Iterator[Bytes]:
+            buffer = create_scratch(PART_PAGES)
+            for start in range(0, len(ids), PART_PAGES):
+                digests = pack.digests[start : start + PART_PAGES]
+                part = buffer[: len(digests) * PAGE_BYTES]
+                pace(len(part))
+                store.read_pages(ids[start : start + PART_PAGES], part)
+                if hash_pages(get_address(part), len(digests)) != digests.tobytes():
+                    raise CorruptDataError(f"a page of {pack.key} has changed in the cache")
                 yield part
+            pace(pack.digests.nbytes)
+            yield pack.digests.tobytes()
 
-        self._checkpoints.upload_pages(bundle.key, index, iterate_parts(), len(positions))
+        self._packs.upload_pack(pack, iterate_parts())
 
     def _create_pace(self, object_bytes: int) -> Callable[[int], None]:
         offset = 0
@@ -224,8 +281,8 @@ class Upload:
             nonlocal offset
             self._check_cancellation()
             start_seconds = 0.0
-            if offset % PART_SIZE == 0:
-                part_bytes = min(PART_SIZE, object_bytes - offset)
+            if (part_offset := round_up(offset, PART_SIZE)) < offset + byte_count:
+                part_bytes = min(PART_SIZE, object_bytes - part_offset)
                 if (rate := self._flush_bucket.bytes_per_second) is None:
                     self._window.admit(part_bytes)
                 else:

@@ -42,6 +42,8 @@ GUARDED_PART_SIZE = PART_SIZE - (1 << 20)
 _MARKER_SUFFIX = ".upload"
 
 UPLOAD_LIMITS = SdkLimits(timeout_seconds=30, retry_window_seconds=100, has_rate_limit=True)
+# The caller uploads the bytes instead, so a service that cannot copy is not retried for long.
+COPY_LIMITS = SdkLimits(timeout_seconds=30, retry_window_seconds=5, has_rate_limit=True)
 CLEANUP_LIMITS = SdkLimits(timeout_seconds=5, retry_window_seconds=2, has_rate_limit=False)
 
 
@@ -67,6 +69,7 @@ class BucketStore(S3Store):
         hint = "check the AWS_* credentials and the bucket's policy"
         super().__init__(bucket, prefix, S3Settings(config, client_options, hint))
         self._upload_client = SdkClient(bucket, credentials, UPLOAD_LIMITS)
+        self._copy_client = SdkClient(bucket, credentials, COPY_LIMITS)
         self._cleanup_client = SdkClient(bucket, credentials, CLEANUP_LIMITS)
         self._listing_clients = {
             limits: SdkClient(
@@ -123,6 +126,14 @@ class BucketStore(S3Store):
                 sent_parts = upload.send_parts(self._upload_client, chunks)
                 version = upload.complete(self._upload_client, sent_parts).get("VersionId")
         self._pruner.prune_replaced(path, previous_version, version)
+
+    def copy(self, source_key: str, key: str) -> None:
+        source = {"Bucket": self._bucket, "Key": self._get_path(source_key)}
+        with self._translate_failure("copy", source_key):
+            reply = self._copy_client.call(
+                "copy_object", Key=self._get_path(key), CopySource=source
+            )
+        self._pruner.note_version(reply.get("VersionId"))
 
     def put_guarded(
         self,

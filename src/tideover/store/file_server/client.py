@@ -72,6 +72,10 @@ class FileServerStore(S3Store):
     def put_stream(self, key: str, parts: Iterable[Bytes], *, byte_count: int = 0) -> None:
         self._upload(key, self._get_path(key), parts)
 
+    def copy(self, source_key: str, key: str) -> None:
+        with self._request("copy", source_key) as client:
+            client.copy(self._get_path(source_key), self._get_path(key))
+
     def put_guarded(
         self,
         key: str,

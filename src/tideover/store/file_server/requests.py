@@ -246,7 +246,7 @@ class RequestHandler:
         source_job_name, source_key = _split_path(self._request.headers["x-amz-copy-source"])
         if source_job_name != job_name:
             raise RequestError(501, "NotImplemented", "a copy must stay within one job")
-        await self._run(lambda: bucket.move_staged_object(source_key, key))
+        await self._run(lambda: bucket.copy_object(source_key, key))
         return _create_document("CopyObjectResult", "")
 
     async def _create_upload(self, bucket: Bucket, key: str) -> web.Response:

@@ -96,14 +96,16 @@ class Bucket:
                 raise StoreError(f"the staged file of {key!r} was removed")
         return etag
 
-    def move_staged_object(self, source_key: str, key: str) -> None:
-        """Rename a client's staged object to `key`, which is atomic with respect to a fence."""
+    def copy_object(self, source_key: str, key: str) -> None:
+        """Copy an object. A client's staged one is renamed, which is atomic against a fence."""
         store, name = self._resolve(source_key)
-        if store is self.store:
-            raise RequestError(501, "NotImplemented", "only a staged object can be copied")
         with self._track_write(key):
-            if not self.store.rename_staged_file(store.root / name, key):
-                raise RequestError(404, "NoSuchKey", f"{source_key!r} does not exist")
+            if store is not self.store:
+                is_copied = self.store.rename_staged_file(store.root / name, key)
+            elif is_copied := store.get_size(source_key) is not None:
+                store.copy(source_key, key)
+        if not is_copied:
+            raise RequestError(404, "NoSuchKey", f"{source_key!r} does not exist")
 
     def delete_object(self, key: str) -> None:
         """Delete an object or a client's staged object."""

@@ -1,0 +1,118 @@
+"""Downloads pages from the packs of a stored bundle, and verifies each of them."""
+
+import contextlib
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tideover.checkpoint.pages import PAGE_BYTES
+from tideover.errors import CorruptDataError
+from tideover.paging import hash_pages
+from tideover.protocol.identifiers import BundleKey
+from tideover.store.pack_plan import group_indices
+from tideover.store.packs import Digests, Indices, Pack, PackStore, locate_pages
+from tideover.store.verified_reads import repeat_failed_read
+
+WINDOW_PAGES = 512
+# A new request costs less than reading through a longer gap.
+MAX_GAP_PAGES = 2048
+
+Pages = NDArray[np.uint8]
+"""One aligned row for each page."""
+AcceptPages = Callable[[Indices, Pages, Indices], None]
+"""Gets indices of requested digests, a buffer, and their rows in it. It may get a page again."""
+
+
+class PageRange(NamedTuple):
+    """One request. The digest `digest_indices[i]` is that of the page `page_indices[i]`."""
+
+    pack: Pack
+    page_indices: Indices
+    digest_indices: Indices
+
+
+class StoredPages:
+    """The pages of one bundle. Methods block, and raise `StoreError` or `CorruptDataError`."""
+
+    def __init__(self, store: PackStore, key: BundleKey) -> None:
+        self._store, self._key = store, key
+        self._packs: list[Pack] = []
+
+    def find_ranges(self, digests: Digests) -> list[PageRange]:
+        """Return the requests that download the pages with `digests`, none of which is zero."""
+        if not len(digests):
+            return []
+        with contextlib.suppress(CorruptDataError):
+            if self._packs:
+                return self._select_ranges(self._packs, digests)
+
+        def read_tables() -> list[PageRange]:
+            self._packs = self._store.read_packs(self._key, self._store.list_names(self._key))
+            return self._select_ranges(self._packs, digests)
+
+        return repeat_failed_read(read_tables)
+
+    def download_range(
+        self, page_range: PageRange, accept_pages: AcceptPages, pace: Callable[[int], None]
+    ) -> None:
+        """Pass on the verified pages. `pace` is called with the size of each downloaded part."""
+        pack, page_indices, digest_indices = page_range
+        accepted_count = 0
+
+        def download_rest() -> None:
+            nonlocal accepted_count
+            start, end = int(page_indices[accepted_count]), int(page_indices[-1]) + 1
+            for pages in self._read_windows(pack, start, end):
+                pace(pages.nbytes)
+                selected = slice(accepted_count, np.searchsorted(page_indices, start + len(pages)))
+                rows = page_indices[selected] - start
+                digests = np.frombuffer(hash_pages(pages.ctypes.data, len(pages)), np.int64)
+                actual = digests.reshape(-1, 2)[rows]
+                if (is_wrong := (actual != pack.digests[start + rows]).any(axis=1)).any():
+                    index = is_wrong.argmax()
+                    raise CorruptDataError(
+                        f"{self._store.get_object_key(pack)} in the store does not match its "
+                        f"digests: page {start + rows[index]} has {actual[index].tobytes().hex()}"
+                    )
+                accept_pages(digest_indices[selected], pages, rows)
+                start, accepted_count = start + len(pages), accepted_count + len(rows)
+
+        repeat_failed_read(download_rest)
+
+    def _select_ranges(self, packs: list[Pack], digests: Digests) -> list[PageRange]:
+        pack_indices, page_indices = locate_pages(packs, digests)
+        if missing_count := np.count_nonzero(pack_indices < 0):
+            raise CorruptDataError(
+                f"{self._store.get_directory(self._key)} in the store does not match its pieces: "
+                f"no valid pack has {missing_count} of their pages"
+            )
+        ranges = []
+        for pack, indices in zip(packs, group_indices(pack_indices, len(packs)), strict=True):
+            ordered = indices[np.argsort(page_indices[indices], kind="stable")]
+            starts = np.flatnonzero(np.diff(page_indices[ordered]) > MAX_GAP_PAGES) + 1
+            parts = np.split(ordered, starts)
+            ranges += [PageRange(pack, page_indices[part], part) for part in parts if len(part)]
+        return ranges
+
+    def _read_windows(self, pack: Pack, start: int, end: int) -> Iterator[Pages]:
+        """Yield the pages from `start` to `end` in one reused buffer."""
+        memory = np.empty((WINDOW_PAGES + 1) * PAGE_BYTES, np.uint8)
+        buffer = memory[-memory.ctypes.data % PAGE_BYTES :][: WINDOW_PAGES * PAGE_BYTES]
+        remaining_bytes, filled_bytes = (end - start) * PAGE_BYTES, 0
+        for received in self._store.stream_pages(pack, start):
+            data = np.frombuffer(received, np.uint8)
+            while len(data):
+                window = buffer[:remaining_bytes]
+                size = min(len(data), len(window) - filled_bytes)
+                window[filled_bytes : filled_bytes + size], data = data[:size], data[size:]
+                if (filled_bytes := filled_bytes + size) == len(window):
+                    yield window.reshape(-1, PAGE_BYTES)
+                    remaining_bytes, filled_bytes = remaining_bytes - len(window), 0
+                    if not remaining_bytes:
+                        return
+        raise CorruptDataError(
+            f"{self._store.get_object_key(pack)} in the store does not match its digests: it "
+            f"ends {remaining_bytes - filled_bytes} bytes before the end of page {end - 1}"
+        )
