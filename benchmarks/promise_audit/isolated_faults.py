@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from pathlib import Path
 
 from benchmarks.promise_audit.history import read_log
 from tests.harness import gated_jobs

@@ -411,3 +411,34 @@ def test_model_without_job_run_reads_its_own_restart_files(job):
         "latest": b"20",
         "restart/step": b"20",
     }
+
+
+def test_clean_frees_overwritten_bytes_and_keeps_those_of_the_final_state(job):
+    step = """
+    open(f"restart-{comm.rank}", "wb").write(np.random.default_rng(step).bytes(600_000))
+    if step == 1 and comm.rank == 0:
+        with open("input.bin", "r+b") as file:
+            file.write(file.read(10))
+    """
+    end = 'os.remove(f"restart-{comm.rank}")'
+    job.write_program(step=step, end=end, step_count=60)
+    (job.directory / "input.bin").write_bytes(np.random.default_rng(1000).bytes(50_000))
+    arguments = [*OPTIONS, "--checkpoint-interval=100ms", "model.py", 0.05]
+    run_job(job, JOB_NAME, *arguments)
+
+    def count_chunk_bytes():
+        return sum(map(len, read_files(job.store_path / JOB_NAME / "chunks").values()))
+
+    byte_count = count_chunk_bytes()
+    assert "chunks/" in job.run_command("clean", "--dry-run")
+    assert count_chunk_bytes() == byte_count > 3_000_000
+    job.run_command("clean")
+    assert count_chunk_bytes() < 1_000_000
+    assert "chunks/" not in job.run_command("clean")
+
+    run_job(job, JOB_NAME, *arguments)  # This compares output/ with the last commit.
+    (job.directory / "input.bin").unlink()
+    job.write_program(step_count=61)
+    files = run_job(job, "next", *OPTIONS, "--restart-from", JOB_NAME, "model.py", 0)
+    assert files["restart-1"] == np.random.default_rng(59).bytes(600_000)
+    assert files["input.bin"] == job.read_output()["input.bin"]

@@ -24,6 +24,7 @@ class CheckpointFiles:
 
     Attributes:
         settings: The job's directories.
+        manifests: By group.
     """
 
     def __init__(self, checkpoint: CheckpointReader) -> None:
@@ -38,9 +39,9 @@ class CheckpointFiles:
         )
         self._chunks: dict[bytes, bytes] = {}
         read_manifest = functools.partial(self._read_manifest, checkpoint)
-        self._manifests = map_in_threads(read_manifest, range(job.group_count))
+        self.manifests = map_in_threads(read_manifest, range(job.group_count))
         self._metadata = [
-            [self._chunks[digest] for digest in item.metadata] for item in self._manifests
+            [self._chunks[digest] for digest in item.metadata] for item in self.manifests
         ]
 
     def _read_manifest(self, checkpoint: CheckpointReader, group: int) -> GroupManifest:
@@ -59,11 +60,11 @@ class CheckpointFiles:
 
     def open_contents(self) -> FileContents:
         """Return the reader of the results of `list_files`."""
-        return FileContents(self._store, self.settings, self._manifests, self._chunks, _ignore)
+        return FileContents(self._store, self.settings, self.manifests, self._chunks, _ignore)
 
     def open_output(self) -> OutputTree:
         """Return the files as `output/` would have them."""
-        return OutputTree(self._store, self.settings, self._manifests, self._chunks, _ignore)
+        return OutputTree(self._store, self.settings, self.manifests, self._chunks, _ignore)
 
     def read_chunk(self, digest: bytes) -> bytes:
         """Return a verified chunk."""

@@ -123,6 +123,11 @@ class StoredJob:
             f"{steps}"
         )
 
+    def open_retained_checkpoint(self, checkpoint_id: str) -> "CheckpointReader":
+        """Return one of `list_retained_commits`, at a step boundary or not."""
+        commits = {item.checkpoint_id: item for item in self.list_retained_commits()}
+        return CheckpointReader(self, self._read_commit(commits[checkpoint_id]))
+
     def read_checkpoint(
         self, step: int | None, read: "Callable[[CheckpointReader], Result]"
     ) -> Result:

@@ -15,11 +15,12 @@ from tideover.cli.options import (
     TokenFileOption,
     create_option,
 )
-from tideover.errors import ConfigurationError
+from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.support import units
 
 if TYPE_CHECKING:
     from tideover.admin.client import JobClient
+    from tideover.protocol.records import Record
 
 
 def clean_job(
@@ -46,7 +47,7 @@ def clean_job(
     """Delete what a finished job no longer needs. Its output, final state and logs stay."""
     from tideover.protocol.records import SANDBOX_KEY
     from tideover.store.rank_logs import list_expired_directories
-    from tideover.store.retention import list_final_checkpoints, list_obsolete_directories
+    from tideover.store.retention import list_obsolete_directories
 
     verb = "would delete" if is_dry_run else "deleted"
     if deletes_job:
@@ -69,17 +70,22 @@ def clean_job(
     if logs_older_than is not None:
         end_time = time.time() - logs_older_than if logs_older_than else math.inf
         directories += list_expired_directories(client.store, job_id, end_time)
-    if SANDBOX_KEY in client.job.identity and not deletes_final_state:
-        # The final checkpoint's files refer to these.
-        directories = [name for name in directories if name not in ("chunks", "claims")]
-    elif "chunks" in directories and tail.newest_commit and not deletes_final_state:
-        kept_ids = list_final_checkpoints(tail)
-        # Receipts are deleted after the claims, and both after the chunks of an earlier clean-up.
-        if "claims" not in directories:
+    is_sandboxed = SANDBOX_KEY in client.job.identity
+    needed_digests: set[str] | None = set()
+    if "chunks" in directories and tail.newest_commit and not deletes_final_state:
+        if is_sandboxed:
+            needed_digests = _find_needed_chunks(store, job_name, token_file, tail)
+        else:
+            # An earlier clean-up has deleted the chunks, then the claims, and then the receipts.
+            has_receipts = "claims" in directories
+            needed_digests = _find_released_chunks(client, tail) if has_receipts else None
+        if needed_digests is None or needed_digests:
             directories.remove("chunks")
-        elif count := _delete_unneeded_chunks(client, kept_ids, is_dry_run=is_dry_run):
-            directories.remove("chunks")
-            print(f"{verb} {job_name}/chunks/, except {count} that --restart-from needs")
+    if is_sandboxed and not deletes_final_state:  # The kept checkpoints refer to the input records.
+        directories = [name for name in directories if name != "claims"]
+    chunk_count = _delete_chunks(client, needed_digests, is_dry_run) if needed_digests else 0
+    if chunk_count:
+        print(f"{verb} {chunk_count} of {job_name}/chunks/, which no kept checkpoint needs")
     for directory in directories:
         if not is_dry_run:
             client.store.delete_prefix(directory)
@@ -92,23 +98,45 @@ def clean_job(
         client.store.delete_old_versions("")
     if tail.kind != "finish":
         print(f"the job {job_name!r} is running or can be resumed, so its state is kept")
-    elif not directories and not incomplete_writes:
+    elif not (directories or chunk_count or incomplete_writes):
         print("nothing to delete")
 
 
-def _delete_unneeded_chunks(client: "JobClient", kept_ids: list[str], *, is_dry_run: bool) -> int:
-    """Return the number of chunks that stay. If none does, the caller deletes them all at once."""
+def _find_needed_chunks(
+    location: str, job_name: str, token_file: Path | None, tail: "Record"
+) -> set[str] | None:
+    """Return the digests of the chunks that must stay, or None if they are unknown."""
+    from tideover.archive.needed_chunks import find_needed_chunks
+    from tideover.archive.reader import StoredJob
+    from tideover.store.retention import list_final_checkpoints
+    from tideover.support.job_token import load_token
+
+    job = StoredJob(location, job_name, load_token(token_file))
+    output_id = tail.output.checkpoint_id if tail.output else "none"
+    try:
+        return find_needed_chunks(job, list_final_checkpoints(tail), output_id)
+    except (ConfigurationError, CorruptDataError) as error:
+        print(f"kept all of {job_name}/chunks/: {error}")
+        return None
+
+
+def _find_released_chunks(client: "JobClient", tail: "Record") -> set[str]:
     from tideover.archive.released.needed_chunks import find_needed_chunks
+    from tideover.store.retention import list_final_checkpoints
+
+    kept_ids = list_final_checkpoints(tail)
+    return set().union(*(find_needed_chunks(client.store, client.job, item) for item in kept_ids))
+
+
+def _delete_chunks(client: "JobClient", needed_digests: set[str], is_dry_run: bool) -> int:
+    """Return the number of chunks that do not stay."""
     from tideover.filesystem.publication.manifests import map_in_threads
 
-    keys = set(client.store.list_keys("chunks"))
-    digests = set().union(
-        *(find_needed_chunks(client.store, client.job, item) for item in kept_ids)
-    )
-    needed_keys = {f"chunks/{digest}" for digest in digests}
-    if needed_keys and not is_dry_run:
-        map_in_threads(client.store.delete, keys - needed_keys)
-    return len(needed_keys)
+    keys = set(client.store.list_keys("chunks")) - {f"chunks/{item}" for item in needed_digests}
+    if not is_dry_run:
+        with client.store.batch_writes() as store:
+            map_in_threads(store.delete, keys)
+    return len(keys)
 
 
 def _delete_job(location: str, job_name: str, token_file: Path | None, *, is_dry_run: bool) -> None:
