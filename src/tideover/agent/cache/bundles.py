@@ -19,6 +19,7 @@ from tideover.agent.cache.bundle_pages import (
     split_batches,
 )
 from tideover.agent.cache.cores import RankCores
+from tideover.agent.cache.page_index import MIN_SHARE_PAGES
 from tideover.agent.cache.page_store import PageStore
 from tideover.agent.cache.staging import Staging
 from tideover.paging.slots import PAGE_BYTES
@@ -187,6 +188,8 @@ class BundleCache:
 
     async def has_all_pages(self, pages: BundlePages) -> bool:
         """Return whether the node has every page now. A later loss is reported for held bundles."""
+        if sum(map(len, pages.ids)) < 2 * MIN_SHARE_PAGES:  # A thread's wake-up takes longer.
+            return pages.is_complete()
         index, loss_count = self.page_store.index, None
         while loss_count != index.loss_count:
             loss_count = index.loss_count

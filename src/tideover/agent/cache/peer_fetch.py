@@ -63,6 +63,7 @@ class PeerFetch:
         self._key = key
         self._source = source
         self._connections: list[socket.socket] = []
+        self._streams: list[socket.socket] = []  # The connections that have had the layout.
         self._is_cancelled, self._awaits_capture = False, awaits_capture
         self._pieces: list[memoryview] = []
         self._piece_bytes = 0
@@ -77,25 +78,36 @@ class PeerFetch:
     async def run(self, verify_entries: Callable[[list[PieceEntry]], None]) -> list[PieceEntry]:
         """Return the entries of the verified pieces, whose pages the node has."""
         try:
-            entries = await self.fetch_pieces(verify_entries)
+            entries = await self.fetch_pieces(verify_entries, expects_pages=True)
             await self.fetch_pages()
             return entries
         finally:
             self.close()
 
     async def fetch_pieces(
-        self, verify_entries: Callable[[list[PieceEntry]], None]
+        self, verify_entries: Callable[[list[PieceEntry]], None], *, expects_pages: bool = False
     ) -> list[PieceEntry]:
-        """Return the entries of the verified pieces. The caller ends with `close`."""
+        """Return the entries of the verified pieces. The caller ends with `close`.
+
+        With `expects_pages`, the streams for the changed pages open meanwhile.
+        """
         layout = await self._open_stream(0)
         verify_entries(layout.entries)
         self.pages.changed_count = layout.changed_count
         self._piece_bytes = sum(get_capacity(entry.byte_count) for entry in layout.entries)
         check_replica_room(self._context, self, self._key[1], self._piece_bytes)
         await self._add_streams(sum(entry.byte_count for entry in layout.entries))
-        async with self._reporting_corruption():
+
+        async def index_pieces() -> None:
             self._pieces = await self._fetch_pieces(layout.entries)
-        await self._context.cache.cores.run_share(None, self.pages.add_pieces, self._pieces)
+            await self._context.cache.cores.run_share(None, self.pages.add_pieces, self._pieces)
+
+        page_count = layout.changed_count
+        if page_count is None:
+            page_count = sum(entry.page_count for entry in layout.entries)
+        async with self._reporting_corruption():
+            opening = self._add_streams(expects_pages * page_count * PAGE_BYTES)
+            await gather_all([index_pieces(), opening])
         return layout.entries
 
     async def fetch_pages(self, indices: list[Positions] | None = None) -> None:
@@ -130,6 +142,7 @@ class PeerFetch:
         self._close_streams(is_valid=False)
 
     def _close_streams(self, *, is_valid: bool) -> None:
+        self._streams.clear()
         while self._connections:
             with self._connections.pop() as connection, contextlib.suppress(OSError):
                 connection.setblocking(False)
@@ -148,6 +161,7 @@ class PeerFetch:
         if layout is None:
             raise BundleMissingError(f"{self._source.node_id} does not hold it")
         make_blocking(connection, network.timeout_seconds)
+        self._streams.append(connection)
         return layout
 
     async def _run_streams(
@@ -168,7 +182,7 @@ class PeerFetch:
                 queue.clear()
                 raise
 
-        streams = enumerate(self._connections[: len(items)])
+        streams = enumerate(self._streams[: len(items)])
         run_share = self._context.cache.cores.run_share
         await gather_all(run_share(index, run_stream, item) for index, item in streams)
 
@@ -240,7 +254,7 @@ class PeerFetch:
         await self._add_streams(missing_bytes)
         if missing_count > store.memory_room_slots:
             await context.cache.wait_for_captures(context.network.timeout_seconds)
-        await self._run_streams(receive_batches, split_batches(selections, len(self._connections)))
+        await self._run_streams(receive_batches, split_batches(selections, len(self._streams)))
 
     def _receive_pages(
         self, connection: socket.socket, ids: PageIds, digests: Digests, scratch: memoryview
