@@ -74,8 +74,22 @@ def is_long_double_equal(left: int, right: int) -> bool:
     raise NotImplementedError
 
 
+def add_float32_line(result: int, left: int, right: int) -> None:
+    """Add 64 bytes of items. The sum of two NaNs is that of `right`."""
+    raise NotImplementedError
+
+
+def add_float64_line(result: int, left: int, right: int) -> None:
+    raise NotImplementedError
+
+
 def stream_line(target: int, source: int) -> None:
     """Copy 64 bytes to the aligned `target`, past the caches. `fence_memory` orders the store."""
+    raise NotImplementedError
+
+
+def prefetch_for_write(address: int) -> None:
+    """Start to take the cache line at `address` from the other cores."""
     raise NotImplementedError
 
 

@@ -262,6 +262,13 @@ def _compare_long_doubles(relation: str, builder: Any, *operands: Any) -> Any:
     return builder.fcmp_ordered(relation, *_load_long_doubles(builder, *operands))
 
 
+def _add_line(vector_type: Any, builder: Any, result: Any, *operands: Any) -> None:
+    pointer_type = vector_type.as_pointer()
+    left, right = (builder.load(builder.inttoptr(item, pointer_type), align=1) for item in operands)
+    addend = builder.select(builder.fcmp_unordered("uno", right, right), right, left)
+    builder.store(builder.fadd(right, addend), builder.inttoptr(result, pointer_type), align=1)
+
+
 def _stream_line(builder: Any, target: Any, source: Any) -> None:
     pointer_type = ir.VectorType(WORD, 8).as_pointer()
     line = builder.load(builder.inttoptr(source, pointer_type), align=1)
@@ -276,6 +283,11 @@ def _prefetch_line(builder: Any, address: Any) -> None:
     builder.call(
         declare_function(builder.module, "llvm.prefetch.p0", ir.VoidType(), *parameters), arguments
     )
+
+
+def _prefetch_for_write(builder: Any, address: Any) -> None:
+    if platform.machine() == "x86_64":  # LLVM omits it for the baseline, where it is a no-op.
+        builder.asm(ir.FunctionType(ir.VoidType(), [WORD]), "prefetchw ($0)", "r", [address], True)
 
 
 def _pause_processor(builder: Any) -> None:
@@ -318,8 +330,15 @@ define_primitive(functions.subtract_long_doubles, functools.partial(_compute_lon
 define_primitive(functions.multiply_long_doubles, functools.partial(_compute_long_double, "fmul"))
 define_primitive(functions.is_long_double_less, functools.partial(_compare_long_doubles, "<"))
 define_primitive(functions.is_long_double_equal, functools.partial(_compare_long_doubles, "=="))
+define_primitive(
+    functions.add_float32_line, functools.partial(_add_line, ir.VectorType(ir.FloatType(), 16))
+)
+define_primitive(
+    functions.add_float64_line, functools.partial(_add_line, ir.VectorType(ir.DoubleType(), 8))
+)
 define_primitive(functions.stream_line, _stream_line)
 define_primitive(functions.prefetch_line, _prefetch_line)
+define_primitive(functions.prefetch_for_write, _prefetch_for_write)
 define_primitive(functions.fence_memory, lambda builder: builder.fence("seq_cst"))
 define_primitive(functions.pause_processor, _pause_processor)
 define_primitive(functions.add_atomically, _add_atomically)

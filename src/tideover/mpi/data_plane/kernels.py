@@ -12,6 +12,8 @@ from typing import Any
 from tideover.mpi.data_plane.complex_products import multiply_complex
 from tideover.mpi.data_plane.constants import Element
 from tideover.native.functions import (
+    add_float32_line,
+    add_float64_line,
     add_long_doubles,
     allocate_on_stack,
     copy_bytes,
@@ -95,13 +97,16 @@ def _define_integer_kernel(items: Any, sign_flip: int = 0) -> Kernel:
     return combine_integers
 
 
-def _define_float_kernel(items: Any) -> Kernel:
+def _define_float_kernel(items: Any, add_line: Callable[[int, int, int], None]) -> Kernel:
     item_size = items.get_item_type().size
 
     @native
     def combine_floats(operation: int, result: int, left: int, right: int, size: int) -> None:
         """Of two NaNs a sum or a product is `own`, in whichever order the processor takes them."""
-        for index in range(size // item_size):
+        lines_size = size & -64 if operation == SUM else 0
+        for offset in range(0, lines_size, 64):  # LLVM does not vectorise the next loop.
+            add_line(result + offset, left + offset, right + offset)
+        for index in range(lines_size // item_size, size // item_size):
             other, own = items(left)[index], items(right)[index]
             if operation == SUM:
                 items(result)[index] = own + (own if own != own else other)
@@ -143,8 +148,8 @@ _combine_uint8 = _define_integer_kernel(UInt8Array)
 _combine_uint16 = _define_integer_kernel(_UInt16Array)
 _combine_uint32 = _define_integer_kernel(_UInt32Array)
 _combine_uint64 = _define_integer_kernel(Int64Array, sign_flip=-(1 << 63))
-_combine_float32 = _define_float_kernel(Float32Array)
-_combine_float64 = _define_float_kernel(Float64Array)
+_combine_float32 = _define_float_kernel(Float32Array, add_float32_line)
+_combine_float64 = _define_float_kernel(Float64Array, add_float64_line)
 _combine_short_int = _define_location_kernel(_Int16Array, Int32Array)
 _combine_int_int = _define_location_kernel(Int32Array, Int32Array)
 _combine_long_int = _define_location_kernel(Int64Array, Int32Array)

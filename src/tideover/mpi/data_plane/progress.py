@@ -27,7 +27,7 @@ from tideover.mpi.data_plane.requests import finish_orphans_lazily, release_ackn
 from tideover.mpi.data_plane.state import Plane
 from tideover.mpi.data_plane.window_targets import serve_windows
 from tideover.native import libc
-from tideover.native.functions import allocate_on_stack, native, pause_processor
+from tideover.native.functions import allocate_on_stack, native
 from tideover.native.structures import Int32Array, Structure
 from tideover.transport.engine.rings import wake_peers
 from tideover.transport.engine.state import CONNECTION_EVENT, ERROR_EVENT, LOST_LINK_EVENT
@@ -42,6 +42,7 @@ from tideover.transport.engine.waiting import (
     poll_links,
     prepare_sleep,
     record_yield,
+    spin_on_rings,
 )
 
 # A call that does not wait moves at most this many slots, or socket reads, on each link.
@@ -148,7 +149,7 @@ def advance_wait(plane: Plane, call: Call, wait: Wait) -> None:
         may_poll = idle_time < engine.poll_time and active_count <= 1
         pause = choose_pause(policy, now) if may_poll else SLEEP
         if pause == SPIN and not plane.is_oversubscribed:
-            pause_processor()
+            spin_on_rings(engine)
         elif pause == SPIN or pause == YIELD:  # noqa: SIM109
             libc.sched_yield()
             record_yield(policy, now, libc.get_nanoseconds())

@@ -16,6 +16,7 @@ from tideover.native.structures import Int32Array, Int64Array, Structure, get_si
 from tideover.support.address_space import RUNTIME_ADDRESSES, get_first_runtime_descriptor
 from tideover.support.alignment import round_up
 from tideover.support.libc import PAGE_SIZE, Call, call_kernel, create_memory_file
+from tideover.support.procfs import read_cpu_flags
 from tideover.transport.engine import rings, sockets, state
 from tideover.transport.shared_memory import ChannelLayout
 
@@ -126,6 +127,7 @@ class Arena:
         engine.sleep_flag = state.Word(CHANNELS_ADDRESS + layout.get_sleep_flag_offset(own))
         pool = engine.pool
         pool.memory = CHANNELS_ADDRESS + layout.get_cells_offset(own)
+        pool.bypasses_caches = "sse4a" in read_cpu_flags()  # Only AMD has it.
         pool.cells = state.Cells(heap.allocate_zeros(get_size(state.Cell) * rings.CELL_COUNT))
         pool.multicast_cells = Int32Array(heap.allocate_zeros(4 * rings.CELL_COUNT))
         # The ranks create their links themselves, since that takes quadratic time here.

@@ -16,6 +16,7 @@ from tideover.transport.engine.operations import (
 from tideover.transport.engine.rings import (
     SLOT_COUNT,
     continue_ring_send,
+    prefetch_slot,
     read_ring,
     wake_peers,
     write_ring,
@@ -196,6 +197,10 @@ def start_receive(
     receive = create_operation(engine, RECEIVE, source, header)
     receive.address, receive.capacity, receive.parent = address, capacity, parent
     post_receive(engine, receive)
+    if source >= 0 and not receive.is_complete:
+        link = engine.peers[source].receive_link
+        if link and link.ring:
+            prefetch_slot(link.ring)
     send_acknowledgements(engine)
     return receive
 

@@ -10,7 +10,14 @@ Either side then fences and rings the peer's doorbell if its sleep flag is set. 
 flag, fences and polls once more before it sleeps, so that no wake-up is lost.
 """
 
-from tideover.native.functions import copy_bytes, fence_memory, native, stream_line
+from tideover.native.functions import (
+    copy_bytes,
+    fence_memory,
+    native,
+    prefetch_for_write,
+    prefetch_line,
+    stream_line,
+)
 from tideover.native.libc import eventfd_write
 from tideover.native.structures import Inline, Structure
 from tideover.transport.engine.matching import begin_message, store_payload
@@ -26,6 +33,7 @@ CELL_COUNT = 256
 # A peer that does not receive leaves the other cells to the other peers.
 _MAX_CELLS_PER_RING = CELL_COUNT // 4
 _CELL_COUNT_STEP = 32
+_MAX_PREFETCH_SIZE = 1 << 10
 INLINE_SIZE = SLOT_SIZE - HEADER_SIZE
 STAMP_MASK = 0xFFFFFFFF
 # The values of a sleep flag.
@@ -93,14 +101,16 @@ def _fill_cell(engine: Engine, address: int, offset: int, size: int, multicast_i
     index = _find_free_cell(engine)
     if index >= 0:
         target = pool.memory + index * CELL_STRIDE
-        if size == CELL_SIZE and not multicast_id:
-            # An ordinary store would first fetch each line from its last reader, which is slow
-            # between the dies of a processor. See journal/engine.md.
+        if pool.bypasses_caches and size == CELL_SIZE and not multicast_id:
             for start in range(0, CELL_SIZE, 64):
                 stream_line(target + start, address + offset + start)
             fence_memory()
         else:
             copy_bytes(target, address + offset, size)
+        if index + 1 < pool.used_count and not pool.cells[index + 1].reference_count:
+            # The next message is often of the same size, and its stores then wait for no reader.
+            for start in range(0, size if size <= _MAX_PREFETCH_SIZE else 0, 64):
+                prefetch_for_write(target + CELL_STRIDE + start)
         pool.cells[index].multicast_id, pool.cells[index].offset = multicast_id, offset
         if multicast_id:
             pool.multicast_cells[part_index] = index
@@ -150,12 +160,24 @@ def continue_ring_send(engine: Engine, link: Link, send: Operation) -> bool:
 
 
 @native
+def has_unread_slot(ring: Ring) -> bool:
+    stamp = _get_slot(ring.incoming_slots, ring.read_count).header.stamp
+    return stamp == (ring.read_count + 1) & STAMP_MASK
+
+
+@native
+def prefetch_slot(ring: Ring) -> None:
+    """Fetch the next incoming slot, so that this overlaps with the fence after a send."""
+    prefetch_line(_get_slot(ring.incoming_slots, ring.read_count))
+
+
+@native
 def read_ring(engine: Engine, link: Link) -> bool:
     """Pass one slot to the matcher. Return whether there was one."""
     ring = link.ring
-    slot = _get_slot(ring.incoming_slots, ring.read_count)
-    if slot.header.stamp != (ring.read_count + 1) & STAMP_MASK:
+    if not has_unread_slot(ring):
         return False
+    slot = _get_slot(ring.incoming_slots, ring.read_count)
     if not link.incoming:
         begin_message(engine, link, slot.header)
     has_cell = slot.header.size > INLINE_SIZE

@@ -180,6 +180,8 @@ class CellPool(Structure):
 
     Attributes:
         multicast_cells: The cell that last held each part of a multicast's payload.
+        bypasses_caches: Full cells get non-temporal stores. An ordinary store first fetches the
+            line from its last reader, which is slow between the dies of AMD's processors.
     """
 
     memory: int
@@ -187,6 +189,7 @@ class CellPool(Structure):
     used_count: int
     cursor: int
     multicast_cells: Int32Array
+    bypasses_caches: bool
 
 
 class Instruction(Structure):

@@ -4,6 +4,7 @@ from tideover.native.functions import (
     allocate_on_stack,
     fence_memory,
     native,
+    pause_processor,
 )
 from tideover.native.libc import (
     EPOLL_DATA_OFFSET,
@@ -17,7 +18,13 @@ from tideover.transport.engine.messaging import (
     poll_active_peers,
     send_acknowledgements,
 )
-from tideover.transport.engine.rings import AWAITS_MESSAGES, AWAITS_SPACE, AWAKE, wake_peers
+from tideover.transport.engine.rings import (
+    AWAITS_MESSAGES,
+    AWAITS_SPACE,
+    AWAKE,
+    has_unread_slot,
+    wake_peers,
+)
 from tideover.transport.engine.schedules import run_ready_collectives
 from tideover.transport.engine.sockets import (
     CONTROL_KEY,
@@ -49,6 +56,7 @@ _SUSPENSION_FACTOR = 16
 MAX_SUSPENSION_TIME = 250_000_000
 SPIN, YIELD, SLEEP = range(3)
 
+_RING_SPIN_COUNT = 32
 _MAX_EVENT_COUNT = 32
 _EVENTS_SIZE = _MAX_EVENT_COUNT * EPOLL_EVENT_SIZE
 
@@ -90,12 +98,27 @@ def record_yield(policy: PollingPolicy, start_time: int, end_time: int) -> None:
 
 
 @native
+def spin_on_rings(engine: Engine) -> None:
+    """Wait briefly for a slot that a posted receive awaits. A whole poll takes far longer."""
+    for _ in range(_RING_SPIN_COUNT):
+        peer = engine.first_active_peer
+        while peer:
+            link = peer.receive_link
+            if not link or not link.ring or link.sends.first or has_unread_slot(link.ring):
+                return
+            peer = peer.next_active
+        pause_processor()
+        if engine.wildcard_receives.first or not engine.first_active_peer:
+            return
+
+
+@native
 def poll_links(engine: Engine, reads_all_links: bool) -> bool:
     """Move the bytes that can move without blocking. Return whether any operation advanced."""
     has_moved = poll_active_peers(engine)
     if reads_all_links or engine.wildcard_receives.first:
         has_moved |= drain_rings(engine)
-        if not has_moved:
+        if not has_moved and engine.socket_links:
             has_moved = _poll_descriptors(engine)
     has_moved |= bool(engine.ready)
     _finish_poll(engine)
