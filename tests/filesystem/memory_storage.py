@@ -25,6 +25,9 @@ class MemoryContents:
 
     async def read(self, inode, offset, size):
         await asyncio.sleep(0)
+        return self.read_local(inode, offset, size)
+
+    def read_local(self, inode, offset, size):
         blocks, start = self.blocks.get(inode, {}), offset % BLOCK_BYTES
         indices = range(offset // BLOCK_BYTES, -(-(offset + size) // BLOCK_BYTES))
         data = b"".join(blocks.get(index, b"").ljust(BLOCK_BYTES, b"\0") for index in indices)

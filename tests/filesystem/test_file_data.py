@@ -68,6 +68,29 @@ def test_deferred_writes_are_visible_to_every_group_with_their_time(job, flags):
         assert start_ns < job[group].run("os.stat(name).st_mtime_ns", name=f"log{group}") < end_ns
 
 
+def test_reads_between_deferred_writes_see_all_earlier_bytes(job):
+    """Mostly NetCDF's pattern, which reads the next block and then writes the previous one."""
+    source = """
+        import random
+        generator, mismatches = random.Random(0), []
+        for name in 'abc':
+            descriptor, expected, offset = os.open(name, os.O_RDWR | os.O_CREAT), bytearray(), 0
+            for _ in range(3000):
+                if generator.random() < 0.03:
+                    offset = generator.randrange(len(expected) + 9000)
+                size = generator.choice((1, 4096, 8192, 8192))
+                start = max(0, offset + generator.choice((size, size, size, 0, -1, -size)))
+                if os.pread(descriptor, size, start) != expected[start : start + size]:
+                    mismatches.append((name, start, size))
+                data = generator.randbytes(size)
+                expected += bytes(max(0, offset - len(expected)))
+                expected[offset : offset + size] = data
+                offset += os.pwrite(descriptor, data, offset)
+        mismatches
+    """
+    assert job[0].run(source) == []
+
+
 def test_groups_write_neighbouring_bytes_of_one_page(job):
     source = """
         descriptor = os.open('f', os.O_RDWR | os.O_CREAT)

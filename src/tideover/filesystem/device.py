@@ -10,7 +10,6 @@ from typing import Any
 
 from tideover.filesystem import kernel_protocol as fuse
 from tideover.filesystem.concurrency import TaskSet
-from tideover.filesystem.deferred_writes import DeferredWrites
 from tideover.filesystem.event_loop import ServerLoop
 from tideover.filesystem.invalidations import InvalidationThreads
 from tideover.filesystem.kernel_protocol import InitFlag, Opcode
@@ -18,6 +17,7 @@ from tideover.filesystem.node_ids import NodeIds
 from tideover.filesystem.records import PROGRAM_ERRORS, Name, is_private
 from tideover.filesystem.references import INODE_NAME_PREFIX
 from tideover.filesystem.request_gate import RequestGate
+from tideover.filesystem.small_transfers import SmallTransfers
 
 # The mounted connection, and an unused open of the device. Linux 6.1 clones the first into the
 # second only if both were opened in one user namespace.
@@ -25,7 +25,7 @@ FuseDescriptors = tuple[int, int]
 
 _MOUNT_POLL_SECONDS = 0.002
 _MAX_BACKGROUND_REQUESTS = 0xFFFF  # The kernel would hold back a RELEASE beyond this count.
-_WRITE = int(Opcode.WRITE)
+_READ, _WRITE = int(Opcode.READ), int(Opcode.WRITE)
 _OPCODES_WITHOUT_REPLY = (Opcode.FORGET, Opcode.BATCH_FORGET)
 
 
@@ -55,7 +55,7 @@ class FuseDevice:
         eager_handlers: Those that use no `asyncio.timeout`, and so can start outside a task.
     """
 
-    deferred_writes: DeferredWrites
+    small_transfers: SmallTransfers
 
     def __init__(self, descriptors: FuseDescriptors, node_ids: NodeIds, tasks: TaskSet) -> None:
         self.handlers: dict[int, Handler] = {}
@@ -97,9 +97,7 @@ class FuseDevice:
         while self._held_requests:
             self._handle_request(*self._held_requests.pop(0), may_start_eagerly=False)
         if isinstance(loop, ServerLoop):
-            loop.set_fast_path(
-                self._descriptor, self._serve_request, self.deferred_writes.apply_writes
-            )
+            loop.set_fast_path(self._descriptor, self._serve_request, self.small_transfers.finish)
 
     def read_requests(self) -> None:
         """Dispatch every request that the kernel has queued."""
@@ -120,16 +118,19 @@ class FuseDevice:
             return 0
 
     def _serve_request(self) -> bool:
-        """Return whether the next request was a write that could be deferred."""
+        """Return whether the next request was one of `small_transfers`."""
         if not (size := self._read_request()):
             return False
         opcode, unique, node_id, _ = fuse.IN_HEADER.unpack_from(self._buffer)
         body = self._buffer[fuse.IN_HEADER.size : size]
         # Only a directory has a node id that is not its inode.
-        if opcode == _WRITE and self.deferred_writes.defer_write(node_id, body):
+        if opcode == _WRITE and self.small_transfers.defer_write(node_id, body):
             self._send_reply(unique, 0, fuse.WRITE_OUT.pack(len(body) - fuse.TRANSFER_IN.size))
             return True
-        self.deferred_writes.apply_writes()
+        if opcode == _READ and (data := self.small_transfers.try_read(node_id, body)) is not None:
+            self._send_reply(unique, 0, data)
+            return True
+        self.small_transfers.finish()
         self._dispatch(size, may_start_eagerly=True)
         return False
 
@@ -231,7 +232,7 @@ class FuseDevice:
         else:
             self._send_reply(unique, 0, reply)
 
-    def _send_reply(self, unique: int, code: int, body: bytes) -> None:
+    def _send_reply(self, unique: int, code: int, body: bytes | memoryview) -> None:
         self._lock_waits.pop(unique, None)
         header = fuse.OUT_HEADER.pack(fuse.OUT_HEADER.size + len(body), -code, unique)
         try:  # noqa: SIM105  A context manager costs microseconds in cold caches.

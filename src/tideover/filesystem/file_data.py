@@ -118,6 +118,11 @@ class FileData:
         capacity = self._context.contents.get_write_capacity(inode, offset)
         return min(capacity, STRIPE_BYTES - offset % STRIPE_BYTES)
 
+    def read_local(self, inode: int, offset: int, size: int) -> bytes | None:
+        """Return what `read` would, or None. The range is within `get_write_capacity`."""
+        size = min(size, self._inodes.records[inode].size - offset)
+        return self._context.contents.read_local(inode, offset, size) if size > 0 else b""
+
     @contextlib.contextmanager
     def backdate_write(self, inode: int, time_ns: int) -> Iterator[None]:
         """Give the write in this context the time at which the program made it."""

@@ -14,7 +14,6 @@ from tideover.filesystem import kernel_protocol as fuse
 from tideover.filesystem import references
 from tideover.filesystem.concurrency import gather_results
 from tideover.filesystem.context import ServerContext
-from tideover.filesystem.deferred_writes import DeferredWrites, WriteRun
 from tideover.filesystem.device import Request
 from tideover.filesystem.file_data import AttributeChange, FileData
 from tideover.filesystem.kernel_protocol import Opcode
@@ -25,6 +24,7 @@ from tideover.filesystem.namespace import Namespace
 from tideover.filesystem.page_caches import PageCaches
 from tideover.filesystem.records import is_private, raise_errno
 from tideover.filesystem.references import LockKind
+from tideover.filesystem.small_transfers import SmallTransfers, WriteRun
 
 _CACHED_HANDLE_BIT = 1 << 62
 _ACCESS_MASKS = {os.O_RDONLY: os.R_OK, os.O_WRONLY: os.W_OK, os.O_RDWR: os.R_OK | os.W_OK}
@@ -60,9 +60,7 @@ class FileRequests:
             Opcode.IOCTL: self._handle_ioctl,
         }
         self.context.device.eager_handlers |= {self._handle_read, self._handle_write}
-        self.context.device.deferred_writes = DeferredWrites(
-            self._get_write_capacity, self.context.contents.get_shared_capacity, self._apply_run
-        )
+        self.context.device.small_transfers = SmallTransfers(self)
 
     async def _handle_create(self, request: Request) -> bytes:
         (flags,), (mode,) = (fuse.UINT32.unpack_from(request.body, offset) for offset in (0, 4))
@@ -118,16 +116,25 @@ class FileRequests:
         await self._write(request.inode, handle, offset, data, flags, is_mapped=is_mapped)
         return fuse.WRITE_OUT.pack(size)
 
-    def _get_write_capacity(self, inode: int, handle: int, offset: int, flags: int) -> int:
-        """Return the bytes that `_write` can take now without a wait or an error."""
+    def get_capacity(self, inode: int, handle: int, offset: int | None) -> int:
+        """This method and the next three are those of `small_transfers.LocalFiles`."""
         context, session = self.context, self.context.kernel[inode].session
         if context.is_restoring or not context.device.gate.is_open() or not session:
             return 0
         if handle & _CACHED_HANDLE_BIT or session.has_cached_writes:
             return 0
-        return self.data.get_write_capacity(inode, None if flags & os.O_APPEND else offset)
+        return self.data.get_write_capacity(inode, offset)
 
-    def _apply_run(self, inode: int, run: WriteRun) -> None:
+    def get_shared_capacity(self) -> int:
+        return self.context.contents.get_shared_capacity()
+
+    def read_local(self, inode: int, offset: int, size: int) -> bytes | None:
+        is_intercepted = self.context.device.handlers[Opcode.READ] != self._handle_read
+        if is_intercepted or self.context.kernel[inode].get_input_path() is not None:
+            return None
+        return self.data.read_local(inode, offset, size)
+
+    def apply_run(self, inode: int, run: WriteRun) -> None:
         data = bytes(run.data)
         write = self._write(inode, run.handle, run.offset, data, run.flags, is_mapped=False)
         with self.data.backdate_write(inode, run.time_ns), contextlib.suppress(StopIteration):

@@ -68,8 +68,22 @@ class ContentStore:
 
     async def read(self, inode: int, offset: int, size: int) -> bytes:
         """Return exactly `size` bytes, as they were at the call. A hole reads as zeros."""
+        base, (parts, absent) = self._bases.get(inode), self._read_parts(inode, offset, size)
+        for part_index, index, extent in absent:
+            parts[part_index] = await self._read_absent(base, index, extent)
+        return b"".join(parts)
+
+    def read_local(self, inode: int, offset: int, size: int) -> bytes | None:
+        """Like `read`, but return None instead of waiting."""
+        parts, absent = self._read_parts(inode, offset, size)
+        return None if absent else b"".join(parts)
+
+    def _read_parts(
+        self, inode: int, offset: int, size: int
+    ) -> tuple[list[bytes], list[tuple[int, int, Extent]]]:
+        """Return the parts, and for each absent one its index, its block's index and its extent."""
         base, parts = self._bases.get(inode), list[bytes]()
-        absent: list[tuple[int, int, Extent]] = []  # The indices of a part and of its block.
+        absent: list[tuple[int, int, Extent]] = []
         for index, start, end in split_range(offset, size):
             for extent in cover_range(self._get_block((inode, index)), start, end):
                 if isinstance(extent.source, bytearray):
@@ -81,9 +95,7 @@ class ContentStore:
                 if not part:
                     absent.append((len(parts), index, extent))
                 parts.append(part)
-        for part_index, index, extent in absent:
-            parts[part_index] = await self._read_absent(base, index, extent)
-        return b"".join(parts)
+        return parts, absent
 
     async def write(self, inode: int, offset: int, data: bytes | memoryview) -> None:
         """Wait while the store is too far behind, then write all of `data`."""
