@@ -18,16 +18,14 @@ from tideover.launcher.store_process import ServerSettings, StoreProcess
 from tideover.store.location import open_store
 
 
-def test_fork_server_leaves_no_process_or_directory(tmp_path, monkeypatch):
-    def start_helper(module, settings, environment):
-        return HelperProcess("tests.launcher.idle_fork_server", settings, environment)
-
+def test_fork_server_leaves_no_process_or_directory(tmp_path):
     async def run():
         template = replace(
             create_settings().node, work_directory=str(tmp_path), cache_directory=str(tmp_path)
         )
         search_path = os.pathsep.join([str(Path(__file__).parents[2]), *sys.path])
-        client = fork_client.ForkClient(template, {"PYTHONPATH": search_path})
+        process = HelperProcess("tests.launcher.idle_fork_server", {"PYTHONPATH": search_path})
+        client = fork_client.ForkClient(process, template)
         reading = asyncio.create_task(client.read_messages())
         pids = {}
         try:
@@ -47,9 +45,18 @@ def test_fork_server_leaves_no_process_or_directory(tmp_path, monkeypatch):
             await reading
         assert not any(map(psutil.pid_exists, pids["detached"]))
 
-    monkeypatch.setattr(fork_client, "HelperProcess", start_helper)
     uvloop.run(run())
     assert list(tmp_path.iterdir()) == []
+
+
+def test_fork_server_without_settings_is_discarded():
+    children = psutil.Process().children()
+    process = fork_client.start_fork_server({})
+    (child,) = set(psutil.Process().children()) - set(children)
+
+    process.discard_if_unused()
+
+    assert not child.is_running()
 
 
 def test_store_outage_begins_and_ends(tmp_path):

@@ -16,11 +16,17 @@ _decoder: msgspec.msgpack.Decoder[NodeForked | NodeReaped | StartFailed] = msgsp
 )
 
 
+def start_fork_server(environment: Mapping[str, str]) -> HelperProcess:
+    return HelperProcess("tideover.launcher.fork_server", environment)
+
+
 class ForkClient:
     """Starts agents and reports their exits. `read_messages` must run meanwhile."""
 
-    def __init__(self, template: NodeSettings, environment: Mapping[str, str]) -> None:
-        self._process = HelperProcess("tideover.launcher.fork_server", template, environment)
+    def __init__(self, process: HelperProcess, template: NodeSettings) -> None:
+        """`process` is a result of `start_fork_server`."""
+        self._process = process
+        process.send_settings(template)
         # With one request outstanding, the socket's buffer never fills.
         self._request_lock = asyncio.Lock()
         self._replies: asyncio.Queue[NodeForked | StartFailed] = asyncio.Queue()

@@ -28,7 +28,8 @@ from tideover.launcher.cluster import Cluster, Observer
 from tideover.launcher.display import Display
 from tideover.launcher.event_recorder import EventRecorder
 from tideover.launcher.faults.injector import FaultInjector
-from tideover.launcher.fork_client import ForkClient
+from tideover.launcher.fork_client import ForkClient, start_fork_server
+from tideover.launcher.helper_process import HelperProcess
 from tideover.launcher.job_lock import RENEWAL_SECONDS, JobLock, JobRunningError, lock_job
 from tideover.launcher.log_observer import LogObserver
 from tideover.launcher.preparation import find_next_node_index, prepare_job
@@ -72,7 +73,16 @@ def run_job(
     describe_status: Callable[[JobStatus], str] = describe_progress,
 ) -> RunResult:
     """Start or resume the job, and return when it has ended and no node is left."""
-    with lock_job(settings.node.store_location, settings.node.job_name) as lock:
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    with contextlib.ExitStack() as stack:
+        lock = stack.enter_context(lock_job(settings.node.store_location, settings.node.job_name))
+        # It imports the agent's modules while this process checks the machine and the job.
+        fork_server = start_fork_server(
+            get_rank_environment(settings.node.cpu_level)
+            | settings.get_store_environment(len(os.sched_getaffinity(0)))
+        )
+        stack.callback(fork_server.discard_if_unused)
         cpu_features = settings.node.cpu_features or probe_cpu_features(settings.node.cpu_level)
         settings = replace(settings, node=replace(settings.node, cpu_features=cpu_features))
         store, tail = prepare_job(settings, lock)
@@ -82,11 +92,9 @@ def run_job(
         settings = replace(settings, node=replace(settings.node, start_index=tail.index))
         first_index = find_next_node_index(store, tail)
         store.has_long_timeouts = False
-        _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-        resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
         with contextlib.closing(Display(output_descriptor, describe_status)) as display:
             outcome = uvloop.run(
-                _run_cluster(settings, store, lock, first_index, display, observers)
+                _run_cluster(settings, store, lock, fork_server, first_index, display, observers)
             )
         store.has_long_timeouts = True
         return RunResult(outcome, store, start_time)
@@ -96,6 +104,7 @@ async def _run_cluster(
     settings: ClusterSettings,
     store: Store,
     lock: JobLock,
+    fork_server: HelperProcess,
     first_index: int,
     display: Display,
     observers: Sequence[Observer],
@@ -118,10 +127,9 @@ async def _run_cluster(
         printer = LinePrinter(display.show_output, store, job.job_id, job.rank_count)
         stack.push_async_callback(printer.flush)
         read_outcome = functools.partial(_read_outcome, CommitLog(store), node.start_index or 0)
-        store_environment = settings.get_store_environment(len(os.sched_getaffinity(0)))
         cluster = Cluster(
             settings,
-            ForkClient(settings.node, get_rank_environment(node.cpu_level) | store_environment),
+            ForkClient(fork_server, settings.node),
             first_index,
             [
                 recorder,

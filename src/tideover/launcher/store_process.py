@@ -26,7 +26,8 @@ class StoreProcess:
     """The launcher's end. It sends bandwidth factors, where 0 is an outage, and gets replies."""
 
     def __init__(self, settings: ServerSettings) -> None:
-        self._process = HelperProcess("tideover.launcher.store_process", settings, {})
+        self._process = HelperProcess("tideover.launcher.store_process", {})
+        self._process.send_settings(settings)
         self._factors: list[float] = []
         self._unacknowledged_count = 0
         self._receive_lock = asyncio.Lock()
