@@ -2,7 +2,6 @@
 
 import functools
 import os
-import re
 import select
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -14,6 +13,7 @@ from tideover.image.state import InspectedProcess, Inspection, Restoration
 from tideover.support.libc import Call, call_kernel
 
 _KCMP_FILE = 0
+_KCMP_ORDER = (0, -1, 1)  # Equal, less and greater.
 
 
 @dataclass
@@ -44,7 +44,13 @@ class OpenDescription:
 
     def is_same_as(self, pid: int, number: int) -> bool:
         """Return whether descriptor `number` of process `pid` refers to this description."""
-        return call_kernel(Call.KCMP, self.owner.pid, pid, _KCMP_FILE, self.number, number) == 0
+        return not self.compare_with(pid, number)
+
+    def compare_with(self, pid: int, number: int) -> int:
+        """Like `is_same_as`, but return -1, 0 or 1 by the kernel's order of descriptions."""
+        return _KCMP_ORDER[
+            call_kernel(Call.KCMP, self.owner.pid, pid, _KCMP_FILE, self.number, number)
+        ]
 
 
 @dataclass
@@ -82,8 +88,8 @@ class DescriptorKind:
 
 def find_field(info: str, name: str) -> str | None:
     """Return the value of the line `name` in the text of an `fdinfo`."""
-    match = re.search(rf"^{name}:\s*(.*)$", info, re.MULTILINE)
-    return match[1] if match else None
+    _, separator, tail = f"\n{info}".partition(f"\n{name}:")
+    return tail.partition("\n")[0].lstrip() if separator else None
 
 
 def get_field(info: str, name: str) -> str:

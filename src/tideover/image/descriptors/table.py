@@ -1,5 +1,6 @@
 """The descriptor tables of all processes, and the descriptions that they share."""
 
+import bisect
 import contextlib
 import fcntl
 import os
@@ -83,11 +84,16 @@ def _scan_descriptor(
     )
     flags = int(get_field(info, "flags"), 8)
     candidates = indices_by_inode[status.st_dev, status.st_ino]
-    for index in candidates:
-        if scan.descriptions[index].is_same_as(process.pid, number):
-            break
+    # The candidates are in the order of kcmp(2), since each rank has its own /dev/null.
+    position = bisect.bisect_left(
+        candidates, 0, key=lambda item: scan.descriptions[item].compare_with(process.pid, number)
+    )
+    if position < len(candidates) and scan.descriptions[candidates[position]].is_same_as(
+        process.pid, number
+    ):
+        index = candidates[position]
     else:
-        candidates.append(index := len(scan.descriptions))
+        candidates.insert(position, index := len(scan.descriptions))
         path, descriptor = os.readlink(link_path), copy_descriptor(process.pid, number)
         scan.descriptions.append(
             OpenDescription(process, number, descriptor, path, status, info, flags & ~os.O_CLOEXEC)

@@ -88,10 +88,10 @@ class Backlogs:
         links = {peer.rank: peer.send_link for peer in (iterate_peers(engine) if engine else ())}
         backlogs = {}
         for peer_rank in {*links, *self.pending, *ranks}:
-            link = links.get(peer_rank, Link(0))
+            link = links.get(peer_rank) or Link(0)
             data = _read_backlog(link) + self.pending.get(peer_rank, b"")
             if peer_rank in ranks:
-                indices = ranks.index(rank), ranks.index(peer_rank)
+                indices = rank - ranks.start, peer_rank - ranks.start
                 if _is_slot_filled(memory, layout, *indices, link.ring.read_count if link else 0):
                     data += b"".join(_iterate_slots(link, data, layout, memory, *indices))
             if data:
@@ -103,7 +103,8 @@ def _read_backlog(link: Link) -> bytes:
     """Return the bytes that have left `link`, and that the matcher has not seen."""
     if link and link.backlog:
         return read_allocation(link.backlog).data
-    return read_region(link.partial_header, link.partial_header_size).data if link else b""
+    size = link.partial_header_size if link else 0
+    return read_region(link.partial_header, size).data if size else b""
 
 
 def _parse_header(data: bytes, offset: int) -> Header:
