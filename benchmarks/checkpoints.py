@@ -105,7 +105,9 @@ class Benchmark:
     def measure_time(self):
         options = self.options
         rank_count = options.nodes * options.ranks_per_node
-        copy_seconds = measure_copy_seconds(rank_count, self.piece_bytes, is_target_shared=True)
+        copy_seconds = measure_copy_seconds(
+            rank_count, self.piece_bytes, is_target_shared=True, large_factor=options.large_factor
+        )
         unit = statistics.median(copy_seconds)
         run_options = [
             "--checkpoint-interval",

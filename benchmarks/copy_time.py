@@ -9,15 +9,19 @@ import numpy as np
 COPY_COUNT = 9
 
 
-def measure_copy_seconds(rank_count, byte_count, *, is_target_shared):
+def measure_copy_seconds(rank_count, byte_count, *, is_target_shared, large_factor=1):
     """Return the slowest process's time for each simultaneous copy into pre-faulted memory.
 
     A shared target has 4 KiB pages by default. A private one is NumPy's, which requests huge pages.
+    As in the stencil, every eighth rank has `large_factor` times the bytes.
     """
     barrier, results = multiprocessing.Barrier(rank_count), multiprocessing.Queue()
-    arguments = (byte_count, is_target_shared, barrier, results)
+    sizes = [byte_count * (large_factor if rank % 8 == 1 else 1) for rank in range(rank_count)]
     processes = [
-        multiprocessing.Process(target=_time_copies, args=arguments) for _ in range(rank_count)
+        multiprocessing.Process(
+            target=_time_copies, args=(size, is_target_shared, barrier, results)
+        )
+        for size in sizes
     ]
     for process in processes:
         process.start()

@@ -43,7 +43,9 @@ _HUGE_PAGE_BYTES = MAX_EXTENT_PAGES * PAGE_BYTES
 _WINDOW_BYTES = 2 * _HUGE_PAGE_BYTES  # An extent can cross the boundary of a huge page.
 _RESERVED_BYTES = _WINDOW_BYTES + _HUGE_PAGE_BYTES
 _READ, _READ_WRITE = mmap.PROT_READ, mmap.PROT_READ | mmap.PROT_WRITE
-_SHARED, _ANONYMOUS, _MAP_FIXED = mmap.MAP_SHARED, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, 0x10
+# The kernel ignores the second flag. With it the seccomp filter does not stop for the tracer.
+_SHARED = mmap.MAP_SHARED | mmap.MAP_DENYWRITE
+_ANONYMOUS, _MAP_FIXED = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, 0x10
 _MADVISE, _PWRITE64, _MADV_POPULATE_READ = int(Call.MADVISE), int(Call.PWRITE64), 22
 _ENOSPC, _EIO = errno.ENOSPC, errno.EIO
 
