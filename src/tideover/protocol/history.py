@@ -11,7 +11,9 @@ import msgspec
 from tideover.protocol.identifiers import Ballot, Epoch
 from tideover.protocol.records import Level, Outcome, RecordKind
 
-Phase = Literal["snapshot", "commit", "store_flush", "takeover", "restore", "final_output"]
+Phase = Literal[
+    "snapshot", "commit", "store_flush", "takeover", "switch", "restore", "final_output"
+]
 CheckKind = Literal["rehearsal", "restore", "mismatch", "variables"]
 
 

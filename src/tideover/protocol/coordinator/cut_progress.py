@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, replace
 
+from tideover.protocol import history
 from tideover.protocol.coordinator.checkpoint import Attempt, Checkpoints
 from tideover.protocol.coordinator.costs import Costs
 from tideover.protocol.coordinator.cut import CutState
@@ -68,6 +69,8 @@ class CutProgress:
         elif cut.phase == "freeze" and cut.is_drained and self._check_return(cut):
             self._obstacle_count, self._obstructed_seconds = 0, 0.0
             cut.begin_save(now, self._map.header.epoch, may_return=self._log.may_return())
+            if cut.moving_groups:
+                self._environment.output.append(history.PhaseStarted(phase="switch"))
         elif cut.phase == "backoff":
             seconds = MIN_BACKOFF_SECONDS * 2 ** min(self._obstacle_count, 16)
             if now - cut.changed_at >= min(seconds, MAX_BACKOFF_SECONDS):
