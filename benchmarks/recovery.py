@@ -4,6 +4,7 @@
 
 A spare is ready at each kill. Kills alternate between the coordinator's node and a random one. The
 unit is the time that all ranks need, together, to copy their state once into pre-faulted memory.
+The first kill is listed apart, since ranks that were never restored leave no memory to a load.
 """
 
 import argparse
@@ -39,16 +40,20 @@ def describe_recovery(run, kill):
         if isinstance(item, history.BundleHeld)
         and (item.node_id, item.group) == (started.node_id, started.group)
     ]
+    loads = [item for item in entries if isinstance(item, history.Loaded)]
     milestones = {
         "detected": min(list_times(history.RecoveryStarted)),
         "instance started": started.time,
         "pieces fetched": max(fetch_times, default=started.time),
-        "all loaded": max(list_times(history.Loaded)),
+        "survivors loaded": max(item.time for item in loads if item.group != started.group),
+        "replacement loaded": max(item.time for item in loads if item.group == started.group),
         "resumed": finished.time,
         "next step": find_next(run.step_end_times, finished.time),
     }
     leaders = [item for item in run.select(history.CoordinatorStarted) if item.time < kill.time]
     kind = "coordinator" if leaders[-1].node_id == kill.member_id else "plain node"
+    if not any(item.step and item.time < kill.time for item in run.select(history.Loaded)):
+        kind = "first kill"
     return kind, {name: value - kill.time for name, value in milestones.items()}
 
 
@@ -62,6 +67,7 @@ def parse_options():
     parser.add_argument("--period", type=float, default=6.0, help="seconds between two kills")
     parser.add_argument("--silent", action="store_true", help="connections time out, not reset")
     parser.add_argument("--changed-share", default="0.5", help="of the state, in each step")
+    parser.add_argument("--large-factor", type=int, default=1, help="of every eighth rank's state")
     parser.add_argument("--failure-timeout", type=float, default=5.0)
     parser.add_argument("--events", action="store_true", help="print each recovery's event log")
     return parser.parse_args()
@@ -73,6 +79,7 @@ def main():
     layout = (options.nodes, options.ranks_per_node)
     rank_count, block_size = math.prod(layout), compute_block_size(options.piece_size)
     arguments = ["--block-size", block_size, "--changed-share", options.changed_share]
+    arguments += ["--large-factor", options.large_factor]
     calibration = run_under_mpiexec(*layout, [*arguments, "--steps", 50])
     arguments += ["--steps", round((options.kills + 1) * options.period / calibration.step_seconds)]
     period = options.period + options.silent * 2 * options.failure_timeout
