@@ -14,7 +14,7 @@ from tideover.image.vdso import park_vdso, restore_vdso
 from tideover.support import procfs
 from tideover.support.alignment import round_up
 from tideover.support.libc import PAGE_SIZE, Call
-from tideover.tracing.batch import CallBatch
+from tideover.tracing.batch import CONTROL_ADDRESSES, CallBatch
 from tideover.tracing.stopped import StoppedProcess, StoppedThread
 
 # The keys of these tables are VmFlags.
@@ -29,6 +29,7 @@ _MADV_GUARD_INSTALL, _MPOL_DEFAULT = 102, 0
 _PR_SET_MM, _PR_SET_MM_MAP, _PR_SET_VMA = 35, 14, 0x53564D41
 _MEMORY_MAP = struct.Struct("11QQIi")
 _MAX_AUXILIARY_VECTOR_BYTES = 368  # What Linux 5.14 accepts.
+_READ_WRITE, _MAX_UNPROTECTED_BYTES = mmap.PROT_READ | mmap.PROT_WRITE, 16 << 20
 _MAX_OPEN_FILE_COUNT = 250
 
 
@@ -51,10 +52,9 @@ def map_address_space(
     restoration.pass_files(leader, [(space.executable, os.O_RDONLY)])
     batch = calls.get_batch(leader)
     vdso = park_vdso(process, batch, mappings)
-    runtime_range = DIGEST_ADDRESSES.start, vdso.parts[-1][2]
-    remaining_ranges = sorted((*(kept[:2] for kept in kept_ranges.values()), runtime_range))
-    for start, end in list_gaps((0, arch.USER_END_ADDRESS), remaining_ranges):
-        batch.add_call(Call.MUNMAP, start, end - start)
+    add_unmap_calls(
+        batch, [*(kept[:2] for kept in kept_ranges.values()), *(part[1:] for part in vdso.parts)]
+    )
     # The kernel replaces the executable only while the present one is not mapped.
     vector = space.auxiliary_vector[:_MAX_AUXILIARY_VECTOR_BYTES]
     memory_map = _MEMORY_MAP.pack(*space.bounds, batch.add_data(vector), len(vector), 0)
@@ -74,6 +74,13 @@ def map_address_space(
     for kept in kept_ranges.values():
         batch.add_optional_call(Call.MBIND, kept.start, kept.end - kept.start, _MPOL_DEFAULT)
     return kept_ranges
+
+
+def add_unmap_calls(batch: CallBatch, kept_ranges: list[Range]) -> None:
+    """Unmap all but the disjoint `kept_ranges`, the survey's digests and the control area."""
+    remaining_ranges = sorted((*kept_ranges, (DIGEST_ADDRESSES.start, CONTROL_ADDRESSES.stop)))
+    for start, end in list_gaps((0, arch.USER_END_ADDRESS), remaining_ranges):
+        batch.add_call(Call.MUNMAP, start, end - start)
 
 
 def replace_split_areas(
@@ -98,9 +105,20 @@ def replace_split_areas(
             process.leader.run_batch(batch)
 
 
-def add_lock_calls(batch: CallBatch, space: AddressSpace) -> None:
-    """Call once the pages are written."""
+def is_mapped_writable(area: MemoryArea) -> bool:
+    """Return whether a process can write its pages of `area`, until `add_final_calls`.
+
+    A large area keeps its protection, since the kernel may refuse to commit its size.
+    """
+    is_small = bool(area.pages) and area.end - area.start <= _MAX_UNPROTECTED_BYTES
+    return is_small or area.protection & _READ_WRITE == _READ_WRITE
+
+
+def add_final_calls(batch: CallBatch, space: AddressSpace) -> None:
+    """Protect and lock the areas, once their pages are written."""
     for area in space.areas:
+        if area.pages and area.protection != _READ_WRITE:
+            batch.add_call(Call.MPROTECT, area.start, area.end - area.start, area.protection)
         if _LOCKED in area.flags:
             is_lazy = _LOCKED_ON_FAULT in area.flags or not area.protection
             batch.add_call(Call.MLOCK2, area.start, area.end - area.start, int(is_lazy))
@@ -111,7 +129,8 @@ def _add_map_call(batch: CallBatch, area: MemoryArea, part: Range, descriptor: i
     flags |= sum(_MAP_FLAGS.get(flag, 0) for flag in area.flags)
     flags |= mmap.MAP_ANONYMOUS if descriptor < 0 else 0
     start, end = part
-    batch.add_call(Call.MMAP, start, end - start, area.protection, flags, descriptor, area.offset)
+    protection = _READ_WRITE if area.pages and is_mapped_writable(area) else area.protection
+    batch.add_call(Call.MMAP, start, end - start, protection, flags, descriptor, area.offset)
 
 
 def _list_attachments(

@@ -10,7 +10,7 @@ from tideover.image.directories import restore_directories
 from tideover.image.errors import RestoreError
 from tideover.image.files import RestoredFiles
 from tideover.image.hierarchy import restore_hierarchy, write_last_pid
-from tideover.image.memory import add_lock_calls, map_address_space, replace_split_areas
+from tideover.image.memory import add_final_calls, map_address_space, replace_split_areas
 from tideover.image.page_restore import MappedSpace, iterate_indirect_runs, restore_pages
 from tideover.image.records import ProcessState, decode_image
 from tideover.image.sections import PageSections
@@ -85,4 +85,4 @@ def _restore_memory(
         replace_split_areas(*space)
     restoration.context.kept_page_count = restore_pages(spaces, restoration)
     for process, state in processes:
-        add_lock_calls(restoration.calls.get_batch(process.leader), state.address_space)
+        add_final_calls(restoration.calls.get_batch(process.leader), state.address_space)

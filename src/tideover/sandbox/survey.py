@@ -8,6 +8,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from tideover.image.context import RetainedMapping
+from tideover.image.memory import add_unmap_calls
 from tideover.image.retention import DIGEST_ADDRESSES
 from tideover.image.vdso import is_vdso_part, is_whole_vdso
 from tideover.paging.kernel.hashing import DIGEST_BYTES, PAGE_BYTES
@@ -37,7 +38,7 @@ class Findings(NamedTuple):
 
 
 def inspect_retainers(retainers: Sequence[StoppedProcess]) -> dict[StoppedProcess, Findings]:
-    """Reset the settings of each address space, and return those that a restore can use."""
+    """Reset each address space, unmap what cannot be kept, and return those that are usable."""
     query = CallBatch()
     outputs = [query.add_data(_OUTPUT.pack(item, _OUTPUT_BYTES, 0)) for item in _OUTPUT_ADDRESSES]
     query.add_call(Call.PRCTL, _PR_SET_DUMPABLE, 1)
@@ -60,6 +61,7 @@ def inspect_retainers(retainers: Sequence[StoppedProcess]) -> dict[StoppedProces
         if vdso := _find_vdso(retainer.pid, text):
             preparations.append((retainer.leader, preparation := CallBatch()))
             mappings = _allocate_digests(_list_keepable(text, ranges), preparation)
+            add_unmap_calls(preparation, [(item.start, item.end) for item, _ in mappings + vdso])
             commands = {value for index, value in barriers.items() if not batch.results[index]}
             findings[retainer] = Findings(mappings + vdso, commands)
     run_batches(preparations)
