@@ -126,8 +126,10 @@ def add_final_calls(batch: CallBatch, space: AddressSpace) -> None:
 
 def _add_map_call(batch: CallBatch, area: MemoryArea, part: Range, descriptor: int) -> None:
     flags = _MAP_FIXED | (mmap.MAP_SHARED if area.is_shared else mmap.MAP_PRIVATE)
-    flags |= sum(_MAP_FLAGS.get(flag, 0) for flag in area.flags)
-    flags |= mmap.MAP_ANONYMOUS if descriptor < 0 else 0
+    for flag in area.flags:
+        flags |= _MAP_FLAGS.get(flag, 0)
+    # The kernel ignores MAP_DENYWRITE, with which the seccomp filter does not stop the call.
+    flags |= mmap.MAP_ANONYMOUS if descriptor < 0 else mmap.MAP_DENYWRITE
     start, end = part
     protection = _READ_WRITE if area.pages and is_mapped_writable(area) else area.protection
     batch.add_call(Call.MMAP, start, end - start, protection, flags, descriptor, area.offset)

@@ -104,28 +104,27 @@ class _ProcessWriter:
             self._add_area(area)
 
     def _add_area(self, area: MemoryArea) -> None:
-        kept = self._space.kept_ranges.get(area.start, KeptRange(area.end, area.end, 0))
+        kept = self._space.kept_ranges.get(area.start)
+        content = restore_job.ZERO_CONTENT if area.file is None else restore_job.FILE_CONTENT
+        allows_huge_pages = area.file is None and _NO_HUGE_PAGES not in area.flags
         for run in area.pages:
             if self._sections.get_reader(run) is not self._reader:
                 raise CorruptDataError(f"process {self._space.process.pid} has two page sections")
-            end = run.offset + run.page_count * PAGE_SIZE
-            low, high = (min(max(bound, run.offset), end) for bound in kept[:2])
-            self._add_run(area, run, (run.offset, low), None)
-            self._add_run(area, run, (low, high), kept.locate_digest(low))
-            self._add_run(area, run, (high, end), None)
             self.page_count += run.page_count
+            start, end = run.offset, run.offset + run.page_count * PAGE_SIZE
+            if kept is None or end <= kept.start or kept.end <= start:
+                self._add_run(run, (start, end), content, allows_huge_pages)
+                continue
+            low, high = max(start, kept.start), min(end, kept.end)
+            self._add_run(run, (low, high), kept.locate_digest(low), False)
+            for gap in list_gaps((start, end), [(low, high)]):
+                self._add_run(run, gap, content, allows_huge_pages)
 
-    def _add_run(self, area: MemoryArea, run: PageRun, part: Range, content: int | None) -> None:
-        """`content` is None for a new mapping."""
+    def _add_run(self, run: PageRun, part: Range, content: int, allows_huge_pages: bool) -> None:
         start, end = part
-        if start < end:
-            is_new_memory = content is None and area.file is None
-            if content is None:
-                content = restore_job.ZERO_CONTENT if is_new_memory else restore_job.FILE_CONTENT
-            first_page = run.first_page + (start - run.offset) // PAGE_SIZE
-            allows_huge_pages = is_new_memory and _NO_HUGE_PAGES not in area.flags
-            page_count = (end - start) // PAGE_SIZE
-            self._runs += _RUN.pack(start, page_count, first_page, content, allows_huge_pages)
+        first_page = run.first_page + (start - run.offset) // PAGE_SIZE
+        page_count = (end - start) // PAGE_SIZE
+        self._runs += _RUN.pack(start, page_count, first_page, content, allows_huge_pages)
 
     def prepare_job(self) -> None:
         """Queue the calls that clear the kept pages outside the runs, and map the job's memory."""
@@ -203,5 +202,5 @@ class _ProcessWriter:
 
 
 def _add_map_call(batch: CallBatch, address: int, size: int, descriptor: int, offset: int) -> None:
-    flags = mmap.MAP_SHARED | _MAP_FIXED
+    flags = mmap.MAP_SHARED | _MAP_FIXED | mmap.MAP_DENYWRITE
     batch.add_call(Call.MMAP, address, size, mmap.PROT_READ, flags, descriptor, offset)

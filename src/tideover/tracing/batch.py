@@ -21,6 +21,7 @@ RECORD = struct.Struct("8Q")  # A call's number, its six arguments and its resul
 END_CALL = Call.TUXCALL
 # As the last argument, it makes the seccomp filter allow a call that the program does not have.
 RUNTIME_CALL_MARKER = 0x9D74_5B31
+_PARTIAL_RECORDS = [struct.Struct(f"{1 + count}Q{8 * (7 - count)}x") for count in range(7)]
 _ALL_BITS = (1 << 64) - 1
 
 
@@ -57,9 +58,11 @@ class CallBatch:
 
     def add_call(self, number: int, *arguments: int | bytes) -> int:
         """Return the call's index in `results`. An argument of bytes is passed by address."""
-        values = [self.add_data(item) if isinstance(item, bytes) else item for item in arguments]
-        padding = (0,) * (7 - len(values))
-        self.table += RECORD.pack(number, *(value & _ALL_BITS for value in values), *padding)
+        values = [
+            self.add_data(item) if isinstance(item, bytes) else item & _ALL_BITS
+            for item in arguments
+        ]
+        self.table += _PARTIAL_RECORDS[len(values)].pack(number, *values)
         return len(self.table) // RECORD.size - 1
 
     def add_optional_call(self, number: int, *arguments: int | bytes) -> None:
