@@ -98,7 +98,7 @@ class PageSections(contextlib.ExitStack):
     def iterate_data(
         self, runs: Iterable[PageRun], includes_zeros: bool = False
     ) -> Iterator[tuple[int, memoryview]]:
-        """Yield the offset and the verified bytes of each part of `runs`."""
+        """Yield the offset and the verified bytes of each part of `runs`, valid until the next."""
         zero_page = memoryview(bytes(PAGE_BYTES))
         for run in runs:
             reader = self.get_reader(run)

@@ -11,6 +11,8 @@ from tideover.paging.library import get_function
 from tideover.paging.slots import PAGE_BYTES
 from tideover.support.libc import get_address
 
+_MIN_BUFFER_BYTES = 2 << 20
+
 
 class PageFiles:
     """`descriptors` are the location table, the memory file and, if the node has it, the disk file.
@@ -24,6 +26,7 @@ class PageFiles:
         bounds = list(itertools.accumulate(table[1 : 1 + table[0]], initial=1 + table[0]))
         self.table_offsets = [bound * table.itemsize for bound in bounds]  # Of each piece.
         self._locations = [table[start:end] for start, end in itertools.pairwise(bounds)]
+        self._buffer: bytearray | mmap.mmap = bytearray()
         self._files = files = store_io.Files.create()
         files.memory_descriptor = self.memory_descriptor
         files.disk_descriptor = disk_descriptors[0] if disk_descriptors else -1
@@ -42,8 +45,9 @@ class PageFiles:
             raise CorruptDataError(f"a page of the cache cannot be read: {os.strerror(-error)}")
 
     def load_pages(self, piece_index: int, first_index: int, page_count: int) -> memoryview:
-        """Return the pages of consecutive digests of a piece's section."""
-        buffer = mmap.mmap(-1, page_count * PAGE_BYTES, flags=mmap.MAP_PRIVATE)
+        """Return the pages of consecutive digests of a piece's section, until the next call."""
+        if len(self._buffer) < (size := page_count * PAGE_BYTES):
+            self._buffer = mmap.mmap(-1, max(size, _MIN_BUFFER_BYTES), flags=mmap.MAP_PRIVATE)
         locations = self._locations[piece_index][first_index : first_index + page_count]
-        self.read_pages(locations, get_address(buffer))
-        return memoryview(buffer)
+        self.read_pages(locations, get_address(self._buffer))
+        return memoryview(self._buffer)[:size]
