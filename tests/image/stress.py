@@ -21,6 +21,7 @@ def run_program(program, arguments):
             [program],
             Path(directory),
             captures_per_step=arguments.captures_per_step,
+            restore_interval=arguments.restore_interval,
             has_file_server=arguments.file_server,
             has_user_namespace=arguments.user_namespace,
         )
@@ -60,6 +61,7 @@ def main():
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--captures-per-step", type=int, default=10)
+    parser.add_argument("--restore-interval", type=int, default=2, help="in captures")
     parser.add_argument("--file-server", action="store_true")
     parser.add_argument("--user-namespace", action="store_true")
     arguments = parser.parse_args()
