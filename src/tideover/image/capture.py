@@ -2,7 +2,7 @@
 
 import os
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from tideover.filesystem.references import get_inode_path, prepare_snapshot
 from tideover.image import arch, system_v
@@ -39,11 +39,15 @@ class Capture:
         file_references: Each file of the mount that is open, mapped, bound or a working directory.
         page_counts: For each rank, the length of its sequence of pages.
         writer_counts: For each rank, how many extents can stay partly unused.
-        metadata_byte_bound: An upper bound of the result of `encode`.
     """
 
     def __init__(
-        self, context: ImageContext, image: Image, pages: PagePlan, undumpable: list[StoppedProcess]
+        self,
+        context: ImageContext,
+        image: Image,
+        pages: PagePlan,
+        undumpable: list[StoppedProcess],
+        save_tracer_state: Callable[[], bytes],
     ) -> None:
         self._has_file_server = context.has_file_server
         references = {
@@ -52,12 +56,14 @@ class Capture:
             if isinstance(file, MountFile)
         }
         self.file_references = list(references.values())
-        self._writer, self._metadata = (
-            SectionWriter(pages, undumpable, context.write_tracker),
-            encode_image(image),
+        self._image, self._save_tracer_state, self._undumpable = (
+            image,
+            save_tracer_state,
+            undumpable,
         )
+        self._writer = SectionWriter(pages, undumpable, context.write_tracker)
         self.page_counts, self.writer_counts = pages.page_counts, self._writer.writer_counts
-        self.metadata_byte_bound = len(self._metadata)
+        self._metadata = b""
         self._shared_inodes = {
             references[area.file].inode
             for process in image.processes
@@ -79,7 +85,11 @@ class Capture:
         return self._writer.write_sections(checkpoint_id, targets)
 
     def encode(self) -> bytes:
-        """Return the group's metadata."""
+        """Return the group's metadata. The first call adds what can be no obstacle to a cut."""
+        if not self._metadata:
+            with make_dumpable(self._undumpable):
+                self._image.tracer_state = self._save_tracer_state()
+            self._metadata = encode_image(self._image)
         return self._metadata
 
 
@@ -94,8 +104,9 @@ def inspect_trees(context: ImageContext, stopped: Mapping[int, StoppedProcess]) 
     answers = query_processes(stopped.values(), context.first_runtime_descriptor)
     undumpable = [process for pid, process in stopped.items() if not answers[pid].is_dumpable]
     with make_dumpable(undumpable):
-        image = _describe_trees(context, stopped, answers, pages)
-    return Capture(context, image, pages, undumpable)
+        image, mapped_paths = _describe_trees(context, stopped, answers, pages)
+    arguments = (context.saved_directories, answers, mapped_paths)
+    return Capture(context, image, pages, undumpable, lambda: context.tracer.save_state(*arguments))
 
 
 def _describe_trees(
@@ -103,7 +114,8 @@ def _describe_trees(
     stopped: Mapping[int, StoppedProcess],
     answers: Mapping[int, ProcessAnswers],
     pages: PagePlan,
-) -> Image:
+) -> tuple[Image, list[tuple[int, bytes]]]:
+    """Return the image without the tracer's state, and the result of `AddressSpaces.list_paths`."""
     files = FileTable(context, pages)
     inspection = Inspection(context, pages, files)
     processes, live_processes = save_hierarchy(context, stopped, answers)
@@ -122,7 +134,7 @@ def _describe_trees(
     }
     for process in processes:
         process.state = states.get(process.pid)
-    return Image(
+    image = Image(
         version=FORMAT_VERSION,
         architecture=arch.ARCHITECTURE,
         register_layout=arch.read_register_layout(),
@@ -133,8 +145,7 @@ def _describe_trees(
         links=links,
         descriptions=descriptions,
         system_v=system_v.save_objects(pages),
-        tracer_state=context.tracer.save_state(
-            context.saved_directories, answers, spaces.list_paths()
-        ),
+        tracer_state=b"",
         clocks=Clocks(*map(time.clock_gettime_ns, _SAVED_CLOCKS)),
     )
+    return image, spaces.list_paths()

@@ -121,6 +121,8 @@ class GroupCut:
         if position != self._position:
             self._position = position
             self._send(messages.Frozen(self._cut_id, position))
+        if self._capture:
+            self._capture.encode()  # While the coordinator collects the groups' positions.
 
     def measure_pieces(self) -> messages.PiecesMeasured:
         """Take the state of the frozen group, apart from its pages."""

@@ -49,7 +49,7 @@ class GroupWriter:
         self.slot_bound = (
             sum(page_counts) + MAX_EXTENT_PAGES * sum(capture.writer_counts) if capture else 0
         )
-        image_bytes = capture.metadata_byte_bound if capture else 0
+        image_bytes = len(capture.encode()) if capture else 0
         first_bound = compute_piece_bound(first, image_bytes, *map(len, self._sections.values()))
         self.byte_bounds = (first_bound, *map(compute_piece_bound, others))
 
