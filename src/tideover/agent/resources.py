@@ -7,7 +7,7 @@ import time
 
 from msgspec.structs import replace
 
-from tideover.agent.autogroups import lower_rank_autogroups
+from tideover.agent.autogroups import POLL_SECONDS, lower_rank_autogroups
 from tideover.agent.cache import capacity
 from tideover.agent.cache.spill import prepare_capture, shrink_cache
 from tideover.agent.context import NodeContext
@@ -62,7 +62,9 @@ class NodeResources:
         self._known_pids: set[int] = set()
         self._rank_sizes = (0, 0)  # At the last two samples.
         self._rank_bytes = self._reserved_rank_bytes = 0
-        self._weighted_pids: set[int] = set()
+        self._rank_pids: list[int] = []
+        self._is_sharing_cores = False
+        context.cache.handle_transfer_start = self._start_sharing_cores
         self._max_budget_bytes = math.inf
         self._oom_kill_count = count_oom_kills()
         self._pool.measure_budget = self._measure_budget
@@ -77,7 +79,6 @@ class NodeResources:
             pool.set_own_bundle_bytes(context.cache.count_own_bytes() or pool.own_bundle_bytes)
             await run_in_thread(pool.update_budget)
             self._rank_sizes = (self._rank_sizes[1], self._rank_bytes)
-            self._share_cores()
             share = 1 + TOLERATED_EXCESS_SHARE * (not (self._is_budget_fixed or pool.has_refused))
             if pool.memory_bytes > share * pool.memory_budget_bytes or (
                 pool.page_memory_bytes > share * pool.page_budget_bytes
@@ -141,12 +142,22 @@ class NodeResources:
             byte_count = min(byte_count, int(MAX_RESERVED_SHARE * self.free_bytes))
             await cache.reserve_slots(byte_count // PAGE_BYTES)
 
-    def _share_cores(self) -> None:
-        """If the ranks have a core each and none is free, leave the agent a share of each."""
-        context, pids = self._context, self._known_pids - self._weighted_pids
-        if pids and context.cache.cores.list_cpus():
-            self._weighted_pids = self._known_pids
-            run_in_thread(lower_rank_autogroups, pids, context.settings.machine_rank_count)
+    def _start_sharing_cores(self) -> None:
+        if not self._is_sharing_cores and self._context.cache.cores.list_cpus():
+            self._is_sharing_cores = True
+            self._context.tasks.start(self._share_cores())
+
+    async def _share_cores(self) -> None:
+        """The ranks have a core each and none is free, so leave the transfers a share of each."""
+        cache, core_count = self._context.cache, self._context.settings.machine_rank_count
+
+        def is_needed() -> bool:
+            return cache.transfer_count > 0 or time.monotonic() - cache.active_at < POLL_SECONDS
+
+        while is_needed():
+            arguments = (self._rank_pids, core_count, is_needed)
+            await cache.cores.run_share(None, lower_rank_autogroups, *arguments)
+        self._is_sharing_cores = False
 
     def _measure_budget(self) -> int:
         """The pool calls this in a thread, while it allocates nothing."""
@@ -161,8 +172,8 @@ class NodeResources:
             for item in (usages, read_descendants())
         )
         growth_bytes += int(bool(restored_bytes) * SANDBOX_BYTES * context.settings.memory_share)
-        ranks = (usage for usage in usages.values() if usage.role == "rank")
-        self._rank_bytes = sum(usage.anonymous_bytes for usage in ranks)
+        self._rank_pids = [pid for pid, usage in usages.items() if usage.role == "rank"]
+        self._rank_bytes = sum(usages[pid].anonymous_bytes for pid in self._rank_pids)
         self.activity.add_sample(usages, time.monotonic())
         for pid in usages.keys() - self._known_pids:
             raise_oom_score(pid)

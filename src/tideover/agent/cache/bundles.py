@@ -110,6 +110,7 @@ class BundleCache:
         self.stagings: dict[Staging, asyncio.Event] = {}
         self.transfer_count = self.refused_bytes = 0
         self.active_at = 0.0
+        self.handle_transfer_start: Callable[[], None] = lambda: None
         self.balance_lock = asyncio.Lock()
         self._scrub_counts: Counter[int] = Counter()
         self._submit = submit
@@ -119,6 +120,7 @@ class BundleCache:
     def count_transfer(self) -> Iterator[None]:
         """Mark work that a commit may wait for, and that a spill should not delay."""
         self.transfer_count += 1
+        self.handle_transfer_start()
         try:
             yield
         finally:
