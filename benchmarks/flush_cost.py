@@ -34,22 +34,25 @@ ARRAY_PAGES = 300
 
 
 class CountingBucket(TokenBucket):
-    byte_count = 0
+    def __init__(self):
+        super().__init__(None)
+        self.byte_counts = []
 
     def reserve(self, byte_count):
-        self.byte_count += byte_count
+        self.byte_counts.append(byte_count)
         return 0.0
 
     consume = reserve
 
 
 async def print_cost(name, awaitable, bucket):
-    bucket.byte_count, start_time, start_cpu_time = 0, time.monotonic(), time.process_time()
+    bucket.byte_counts, start_time, start_cpu_time = [], time.monotonic(), time.process_time()
     await awaitable
     seconds, cpu_seconds = time.monotonic() - start_time, time.process_time() - start_cpu_time
+    byte_count = sum(bucket.byte_counts)
     print(
-        f"{name}: {bucket.byte_count / 1e6:.0f} MB, {seconds:.2f} s, {cpu_seconds:.2f} CPU s "
-        f"({cpu_seconds / bucket.byte_count * 1e9:.2f} per GB)"
+        f"{name}: {byte_count / 1e6:.0f} MB, {seconds:.2f} s, {cpu_seconds:.2f} CPU s "
+        f"({cpu_seconds / byte_count * 1e9:.2f} per GB)"
     )
 
 
@@ -74,7 +77,7 @@ def create_context(directory, store, bucket):
 async def measure_flushes(options, directory):
     store = open_store(options.store or str(directory), f"flush-{os.getpid()}", create=True)
     create_job(store, 1, job_id="id")
-    log, bucket, generator = CommitLog(store), CountingBucket(None), np.random.default_rng(0)
+    log, bucket, generator = CommitLog(store), CountingBucket(), np.random.default_rng(0)
     context = create_context(directory, store, bucket)
     pages = generator.integers(1 << 62, size=(options.size // PAGE_BYTES, PAGE_BYTES // 8))
     is_changing = generator.random(len(pages) // ARRAY_PAGES + 1) < options.changed_share

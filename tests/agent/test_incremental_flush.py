@@ -162,6 +162,24 @@ def test_return_of_job_run_reuses_the_packs_of_its_predecessor(tmp_path):
     asyncio.run(run())
 
 
+def test_return_of_job_run_reuses_the_packs_of_the_flush_that_it_interrupts(tmp_path):
+    async def run():
+        await job.capture(change_odd_pages(0))
+        job.commit(key := await job.capture(change_odd_pages(1)), "memory")
+        await job.start_upload(key, call_count=6)  # The plan, two pieces and three static packs.
+        interrupted = job.log.read_tail().newest_commit
+        job.commit(key := await job.capture(change_odd_pages(2)), "memory", "return")
+        job.log.append(job.log.read_tail().with_stop_request().with_flush(interrupted))
+        job.uploaded_counts = []
+        await job.upload(key)
+        assert sum(job.uploaded_counts) == 128 - 3 * PACK_PAGES
+        job.collect_garbage(key[0])
+        await job.check_restore(key[0])
+
+    job = FlushedJob(tmp_path)
+    asyncio.run(run())
+
+
 def test_page_that_ranks_share_is_stored_once(tmp_path):
     async def run():
         assert await job.flush([0, 1, 2, 2, 3, 0, 1, 2, 3, 4]) == 4

@@ -128,6 +128,7 @@ def test_upload_without_a_rate_probes_the_store_and_leaves_no_probe(tmp_path, mo
     for module in ("agent.cache.store_transfer", "store.upload_window"):
         monkeypatch.setattr(f"tideover.{module}.PART_SIZE", PART_BYTES)
     context = create_context(tmp_path)
+    context.store.queues_parts = True
     context.store.put = put = Mock(wraps=context.store.put)
     assert asyncio.run(run()) == PIECES
     assert any(call.args[0].endswith(".probe") for call in put.call_args_list)

@@ -1,4 +1,6 @@
 import errno
+import fcntl
+import mmap
 import os
 import shutil
 import stat
@@ -231,3 +233,27 @@ def test_only_output_follows_the_umask(
         is_output = path.is_relative_to(root / "output")
         modes = (file_mode, directory_mode) if is_output else (0o600, 0o700)
         assert stat.S_IMODE(path.stat().st_mode) == modes[path.is_dir()], path
+
+
+@pytest.mark.parametrize("has_direct_io", [True, False])
+def test_large_aligned_part_reaches_the_device_before_the_next(
+    tmp_path, monkeypatch, has_direct_io
+):
+    def write_at(descriptor, data, offset, write=os.pwrite):
+        if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DIRECT:
+            if not has_direct_io:
+                raise OSError(errno.EINVAL, os.strerror(errno.EINVAL))
+            confirmations.append("direct")
+        return write(descriptor, data, offset)
+
+    def generate_parts():
+        for index, size in enumerate(sizes):
+            buffer[:] = bytes([index]) * len(buffer)
+            yield memoryview(buffer)[:size]
+            assert len(confirmations) > index
+
+    buffer, sizes, confirmations = mmap.mmap(-1, 2 << 20), (2 << 20, (1 << 20) + 5), []
+    monkeypatch.setattr(os, "pwrite", write_at)
+    monkeypatch.setattr(os, "fdatasync", confirmations.append)
+    (store := DirectoryStore(tmp_path)).put_stream("a", generate_parts())
+    assert store.get("a") == bytes(sizes[0]) + b"\1" * sizes[1]

@@ -38,10 +38,13 @@ class Store(ABC):
 
     Attributes:
         max_guarded_bytes: The largest object that `put_guarded` can write.
+        queues_parts: `put_stream` asks for a part before the store has the large, page-aligned one
+            before it. An upload must then limit its bytes in flight.
         has_long_timeouts: Wait for a busy server, for a caller that has no retry of its own.
     """
 
     max_guarded_bytes: float = math.inf
+    queues_parts = True
     has_long_timeouts = False
 
     @abstractmethod

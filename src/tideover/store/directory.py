@@ -54,6 +54,8 @@ class MissingRootError(StoreError):
 class DirectoryStore(Store):
     """Each object is the file `path/key`, private unless the job shares its output."""
 
+    queues_parts = False
+
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self.root = Path(path).absolute()
         self.staging_directory = StagingDirectory(self.root)
@@ -325,7 +327,7 @@ class DirectoryStore(Store):
         # The staged file exists before the guard runs, so any later fence finds it.
         with self.create_staged_file(name=staged_name) as staged_file:
             for part in parts:
-                staged_file.write(part)
+                staged_file.write_through(part)
             staged_file.sync_and_close()
             return (guard is None or guard()) and self.rename_staged_file(staged_file.path, key)
 

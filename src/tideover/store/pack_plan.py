@@ -40,7 +40,8 @@ def find_reusable_packs(packs: PackStore, log: CommitLog, key: BundleKey) -> lis
 
     A restore falls back from a damaged checkpoint to its predecessor, so the two share no pack, and
     the packs come from the checkpoint before that. The return of `job.run` is the last checkpoint
-    with the state, and the program waits for it, so it reuses its predecessor's.
+    with the state, and the program waits for it, so it reuses its predecessor's, and those of
+    the flush that it has interrupted.
     """
     tail = None
     with contextlib.suppress(ConfigurationError, CorruptDataError):  # The node's own read reports.
@@ -49,8 +50,10 @@ def find_reusable_packs(packs: PackStore, log: CommitLog, key: BundleKey) -> lis
     is_return = any(item.checkpoint_id == key[0] and item.stage == "return" for item in commits)
     keys = [(item.checkpoint_id, key[1]) for item in commits if item.level == "store"]
     keys = [item for item in keys if item != key]
-    if is_return and keys:
-        return packs.read_packs(keys[0], packs.list_names(keys[0]))
+    if is_return:
+        abandoned = [(tail.flush.checkpoint_id, key[1])] if tail and tail.flush else []
+        sources = [*abandoned, *keys[:1]]
+        return [pack for item in sources for pack in packs.read_packs(item, packs.list_names(item))]
     if len(keys) < 2:
         return []
     names = set(packs.list_names(keys[1])).difference(packs.list_names(keys[0]))

@@ -1,6 +1,7 @@
 """Incomplete writes of a directory store, and the system calls that make writes durable."""
 
 import errno
+import fcntl
 import os
 import shutil
 import time
@@ -15,7 +16,9 @@ import xxhash
 from tideover.errors import StoreError
 from tideover.store.base import Bytes, RejectedRequestError, StoreFullError
 from tideover.store.keys import STAGING_DIRECTORY_NAME
+from tideover.support.libc import PAGE_SIZE, get_address
 
+MIN_DIRECT_BYTES = 1 << 20
 DIRECTORY_MODE = 0o700
 FILE_MODE = 0o600
 ABANDONED_AFTER_SECONDS = 3600
@@ -66,6 +69,20 @@ def sync_path(path: Path) -> None:
         os.close(descriptor)
 
 
+def _write_directly(descriptor: int, pages: memoryview, offset: int) -> int:
+    """Return the number of bytes written, which is 0 if the file system refuses `O_DIRECT`."""
+    flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
+    try:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | os.O_DIRECT)
+        return os.pwrite(descriptor, pages, offset)
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+        return 0
+    finally:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, flags)
+
+
 def create_directory(path: Path) -> None:
     """Durably create the private directory `path`, and its missing parents under the umask."""
     missing_parents = [parent for parent in path.parents if not parent.exists()]
@@ -100,6 +117,24 @@ class StagedFile:
                 byte_count = os.pwrite(self._get_descriptor(), view, self._offset)
                 self._offset += byte_count
                 view = view[byte_count:]
+
+    def write_through(self, data: Bytes) -> None:
+        """Append `data`. If it is large and page-aligned, wait until the device or server has it.
+
+        Its whole pages then bypass the page cache, unless the file system has no direct I/O.
+        """
+        view, descriptor = view_bytes(data), self._get_descriptor()
+        is_large = len(view) >= MIN_DIRECT_BYTES and not view.readonly
+        if not is_large or (get_address(view) | self._offset) % PAGE_SIZE:
+            self.write(view)
+            return
+        with translate_os_errors("write", self.path):
+            pages = view[: len(view) - len(view) % PAGE_SIZE]
+            byte_count = _write_directly(descriptor, pages, self._offset)
+            self._offset += byte_count
+            self.write(view[byte_count:])
+            if byte_count < len(pages):
+                os.fdatasync(descriptor)
 
     def sync_and_close(self) -> None:
         """Make the contents durable."""

@@ -283,10 +283,10 @@ class Upload:
             start_seconds = 0.0
             if (part_offset := round_up(offset, PART_SIZE)) < offset + byte_count:
                 part_bytes = min(PART_SIZE, object_bytes - part_offset)
-                if (rate := self._flush_bucket.bytes_per_second) is None:
-                    self._window.admit(part_bytes)
-                else:
+                if (rate := self._flush_bucket.bytes_per_second) is not None:
                     start_seconds = self._flush_bucket.reserve(part_bytes) - part_bytes / rate
+                elif self._context.store.queues_parts:
+                    self._window.admit(part_bytes)
             self._context.cache.cores.rotate_thread(self._cpus)
             time.sleep(max(start_seconds, self._context.outbound.reserve(byte_count)))
             offset += byte_count
