@@ -1,0 +1,48 @@
+# Why real models were slower on one node
+
+## Problem
+
+On one node MITgcm, ROMS and MOM6 took 1.2 to 1.5 times MPICH's step time, although single MPI calls were level. The cause was unknown.
+
+All figures are measured on a 32-core Xeon virtual machine, with 4 ranks on 4 cores, beside other work on the other cores.
+`benchmarks.model --turns` is new: a preloaded library lets an unmodified model step in shuffled turns.
+
+## Where the time went
+
+| Model | Ratio | Evidence | Cause |
+|---|---|---|---|
+| MITgcm, tiles of 31 x 31, steps of 7 ms | 1.32 (1.29 to 1.35) | 1.02 with its monitor off. A scheduler trace. | Each rank writes 8 KB of log in each step. The first `write` took 300 us of cold interpreter. Its reply woke a rank on the server's core, which preempted the server for 0.2 to 2 ms while the other three waited. |
+| MOM6, `tc2` | 1.32 (1.28 to 1.36) | `perf`: interpreters had 7% of the four cores. | It prints 12,000 lines a second. Each woke the supervisor, the agent and the launcher on the ranks' cores. |
+| ROMS, 27 MB/s of output | 1.10 to 1.15 | `strace`: 85,000 reads and writes in 1,440 steps | NetCDF's classic format alternates reads and writes of 8 KB, whatever `st_blksize` says. |
+| FESOM2 | 1.00 (0.98 to 1.02) | | None on this machine. |
+
+The roofline of a FUSE call is two context switches and two system calls in the server: about 7 us on one core, and 30 to 60 us more
+if the writer's virtual CPU halts meanwhile. A write to a local disk takes 2 to 10 us.
+
+## Changes
+
+| Change | Model | Before | After |
+|---|---|---|---|
+| Adjacent writes are answered in the selector and applied together; other reads and writes start without a task | MITgcm | 1.32 | 1.14 (1.12 to 1.16) |
+| A bound rank has `SCHED_BATCH`, so its wake-up does not preempt the server | MITgcm | 1.14 | 1.06 (1.04 to 1.08) |
+| A rank that prints often is read in batches, at aligned ticks | MOM6 | 1.32 | 0.95 (0.95 to 0.96) |
+| Adjacent reads come from one larger read, and leave the deferred writes pending | ROMS | 1.15 (1.06 to 1.28) | 1.04 (0.96 to 1.12) |
+
+The deferral is exact because it has no thread and no timer. It lives inside the event loop's `select`, which applies the writes before it returns.
+The writes run through the ordinary handler, and keep their own time.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| `FUSE_WRITEBACK_CACHE` | It holds for the whole mount, and the kernel then ignores the sizes that other groups cause. |
+| FUSE passthrough, FUSE over io_uring | They need a capability of the initial namespace, and a module parameter. |
+| A larger `GFORTRAN_FORMATTED_BUFFER_SIZE` | A crash would lose more of the log than under `mpiexec`. |
+| Intercepting `write` in the client | It cannot know what a descriptor is after `dup`, `fork` or a raw system call. |
+| A native thread in front of the server | Every other request would take one more hop, and the tables would need a lock. |
+
+## Wrong guesses
+
+- seccomp, `LD_AUDIT`, the CPU clocks and cache misses of the engine together stay within the 2% of the run without a log.
+- The hashing and the upload of ROMS's output looked expensive in a trace. They had a tenth of the CPU time of the small requests.
+- Turns hide work that a timer starts, such as uploads and batches of lines, since overdue timers fire before a turn. Whole runs must confirm them.
