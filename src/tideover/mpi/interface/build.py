@@ -76,7 +76,8 @@ def _build_client(abi: Abi, output_directory: Path) -> None:
         client_path,
         *(f"-I{_PACKAGE_DIRECTORY}", f"-I{_CORE_DIRECTORY}", f"-Wl,-soname,{abi.sonames[0]}"),
         "-Wl,-z,nodelete",  # The supervisor keeps addresses of its variables.
-        *(source_path, _CORE_DIRECTORY / "core.c", _CLOCK_SOURCE, "-ldl", "-lpthread", "-lm"),
+        *(source_path, _CORE_DIRECTORY / "core.c", _CORE_DIRECTORY / "huge_pages.c", _CLOCK_SOURCE),
+        *("-ldl", "-lpthread", "-lm"),
     )
     source_path.write_text(
         "int MPI_Init();\n__attribute__((used, retain)) void *init = MPI_Init;\n"
