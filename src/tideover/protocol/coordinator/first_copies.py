@@ -73,6 +73,7 @@ class FirstCopies:
     # The copy that has a node's link, by node id. A departing node sends, and a safe one receives.
     _link_users: dict[str, FirstCopy] = field(default_factory=dict)
     # Indexes of one round, without which its work would be quadratic in the requests.
+    _previous_users: dict[str, FirstCopy] = field(default_factory=dict)  # By the target's id.
     _requests_by_holder: dict[Member, list[Request]] = field(default_factory=dict)
     _request_counts: Counter[str] = field(default_factory=Counter)  # By checkpoint id.
     _standby_groups: dict[str, int] = field(default_factory=dict)  # By node id.
@@ -100,6 +101,11 @@ class FirstCopies:
         """Set `copies`. None has its source among `blocked_ids`."""
         now, previous = self._environment.now, self.copies
         self.copies, self._link_users = {}, {}
+        self._previous_users = {
+            copy.target_id: copy
+            for key, copy in previous.items()
+            if key in self.requests and copy.source_id in self._members.by_node
+        }
         self._priorities = {key: self._get_priority(item) for key, item in self.requests.items()}
         safe_members = self._members.list_safe() if self.requests else []
         self._index_requests(safe_members)
@@ -205,7 +211,10 @@ class FirstCopies:
             return all(member.lacks_room(copy.key) for member in self._members.list_safe())
         # The ranks would wait for two transfers in a row.
         is_detour = request.is_load and copy.target_id not in request.target_ids
-        return not (is_detour and self._can_send(source, self._costs.first_copy_rounds))
+        transfer_count = self._costs.first_copy_rounds
+        if is_detour and (user := self._previous_users.get(request.target_ids[0])):
+            transfer_count += math.ceil(self._get_remaining_share(user))
+        return not (is_detour and self._can_send(source, transfer_count))
 
     def _add_copy(self, copy: FirstCopy) -> None:
         """A copy to a full cache moves no bytes, so it takes no link."""
@@ -268,7 +277,7 @@ class FirstCopies:
 
     def _choose_target(self, request: Request, safe_members: list[Member]) -> str | None:
         """Return the best node with a free link, or else one whose link the request may take."""
-        if request.is_load:
+        if request.is_load and not (self._idle_targets and self._needs_detour(request)):
             (node_id,) = request.target_ids
         elif self._idle_targets:
             takeover = self._takeovers.by_group.get(request.key[1])
@@ -291,6 +300,18 @@ class FirstCopies:
                 node_ids.remove(node_id)
                 node_ids.append(node_id)
         return node_id
+
+    def _needs_detour(self, request: Request) -> bool:
+        """Return whether a load cannot wait for the copy that has its target's link."""
+        (node_id,) = request.target_ids
+        if self._may_take_link(request, node_id):
+            return False
+        transfer_count = 1 + self._get_remaining_share(self._link_users[node_id])
+        return not any(self._can_send(member, transfer_count) for member in request.holders)
+
+    def _get_remaining_share(self, copy: FirstCopy) -> float:
+        seconds = self._estimate_seconds(self._members.by_node[copy.source_id])
+        return max(0.0, 1 - self._get_elapsed_seconds(copy) / seconds) if seconds else 0.0
 
     def _list_targets(self, request: Request, safe_members: list[Member]) -> list[str]:
         """Return the nodes that are neither full nor slow, if there are any, best first.
@@ -330,9 +351,7 @@ class FirstCopies:
             return priority < user_priority
         if priority != Priority.DUE_COMMIT:
             return False
-        seconds = self._estimate_seconds(self._members.by_node[copy.source_id])
-        remaining_share = max(0.0, 1 - self._get_elapsed_seconds(copy) / seconds) if seconds else 0
-        return not self._can_wait(request, remaining_share)
+        return not self._can_wait(request, self._get_remaining_share(copy))
 
     def _can_wait(self, request: Request, transfer_count: float) -> bool:
         """Return whether the bundle is still in time if it waits for `transfer_count` transfers.
