@@ -87,7 +87,8 @@ def main():
     seconds = losses["warned"] + losses["burst"]
     holds = (f"{item['seconds']:.3f}" for item in run.summary["interruptions"])
     print(f"step {1000 * run.step_seconds:.1f} ms; holds, s:", *holds)
-    print("methods:", *(entry.method for entry in run.select(history.TakeoverFinished)))
+    takeovers = run.select(history.TakeoverFinished)
+    print("moved:", ", ".join(f"group {item.group} ({item.method})" for item in takeovers))
     for name, unit in units.items():
         print(
             f"lost, {name}: {statistics.median(seconds) / unit:.2f} "

@@ -113,3 +113,16 @@ def test_abandoned_flush_is_deleted_before_the_last_one_is_stored():
     world._injector._fire(Fault(0, "stop"))
     run_until(world, lambda: records[-1].newest_commit.checkpoint_id in list_stored_ids())
     assert flush_id not in list_stored_ids()
+
+
+def test_exit_of_the_ranks_does_not_wait_for_an_earlier_checkpoint():
+    settings = {"checkpoint_interval_seconds": 10.0, "max_loss_seconds": 600.0}
+    for world in run_seeds(
+        boundary_stride=0, step_count=60, transfer_seconds=8.0, settings=settings
+    ):
+        captures = select_entries(world, history.Captured)
+        recorded_ids = {record.checkpoint_id for record in world.store.records}
+        final_id = world.store.records[-1].newest_commit.checkpoint_id
+        final_time = min(entry.time for entry in captures if entry.checkpoint_id == final_id)
+        assert final_time - select_entries(world, history.StepReached)[-1].time < 1
+        assert {entry.checkpoint_id for entry in captures} - recorded_ids

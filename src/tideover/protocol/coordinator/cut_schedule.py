@@ -61,6 +61,8 @@ class CutSchedule:
                 self._stop_ranks()
         else:
             checkpoints.end_hold()
+            if self._is_attempt_obsolete():
+                checkpoints.abort_attempt()
             if checkpoints.attempt is None and self._log.pending is None and self._is_cut_due():
                 checkpoints.start_attempt(is_hold=False)
 
@@ -96,6 +98,15 @@ class CutSchedule:
             checkpoints.start_switch(groups, None)
         elif not self._must_finish_attempt():
             checkpoints.start_attempt(is_hold=True)
+
+    def _is_attempt_obsolete(self) -> bool:
+        """The ranks' exit has no pages, so it is saved sooner than an earlier cut."""
+        attempt = self._checkpoints.attempt
+        if attempt is None or attempt.is_saved or not attempt.is_captured:
+            return False
+        is_final = attempt.cut.label is not None and attempt.cut.label.is_final
+        have_exited = all(item and item.has_exited for item in self._map.list_instances())
+        return have_exited and not is_final and self._evacuation.order is None
 
     def _needs_commit(self) -> bool:
         return bool(

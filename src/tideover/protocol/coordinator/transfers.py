@@ -182,6 +182,7 @@ class Transfers:
         self.fetch(node_id, key, digest)
         if (order := self.fetches[node_id].get(key)) and (source := order.sources[0]):
             self._load_source_ids.add(source.node_id)
+            self.reserve_link(node_id)
 
     def prefetch(self, node_id: str, key: BundleKey, digest: str | None) -> None:
         """Have the node obtain a bundle that nothing waits for, after any first copies."""
