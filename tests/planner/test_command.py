@@ -46,8 +46,8 @@ def test_the_lab_s_plan_is_printed_and_plotted(run_plan, tmp_path):
     assert re.search(r"--nodes +64 +default", output)
     assert re.search(r"^55.9s .* #{20,}\+*\.+$", output, re.MULTILINE)
     assert "--spares 1 --replicas 2 --checkpoint-interval auto" in output
-    assert "235 GB of memory and 80 GB of disk" in output
-    assert "or with 126 GB and a fast local disk of 160 GB" in output
+    assert "188 GB of memory and 40 GB of disk" in output
+    assert "or with 63.2 GB and a fast local disk of 160 GB" in output
     assert "Communication overhead is not included" in output
     assert (tmp_path / "plan.html").read_text().count("<polyline") == 3
     assert run_plan("--output", "plan.html") == (0, output)
@@ -81,7 +81,7 @@ def test_the_file_configures_the_plan_and_its_store_is_not_read(read_plan, tmp_p
     (tmp_path / "tideover.toml").write_text("\n".join([*lines, 'plan-duration = "2h"']))
     plan = read_plan("--nodes", 16)
     assert (plan["inputs"]["node_count"], plan["inputs"]["duration_seconds"]) == (16, 7200)
-    assert plan["prediction"]["memory_bytes"] == pytest.approx(7e9 / 0.85)
+    assert plan["prediction"]["memory_bytes"] == pytest.approx(5.5e9 / 0.85)
 
 
 def test_a_trace_replaces_the_random_faults(read_plan, tmp_path):

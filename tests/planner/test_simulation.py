@@ -17,6 +17,8 @@ INPUTS = Inputs(
     node_count=4,
     ranks_per_node=10,
     state_bytes=1000,
+    changed_share=1,
+    wait_share=0,
     duration_seconds=1000,
     setup_seconds=20,
     link_bytes_per_second=100 / LINK_EFFICIENCY,
@@ -53,7 +55,7 @@ def get_losses(outcome):
 def test_a_run_without_faults_pays_for_checkpoints_flushes_and_the_finish():
     outcome = simulate([], pause_seconds=1, replication_seconds=2, flush_slowdown=0.1)
     assert get_losses(outcome) == pytest.approx({"checkpoints": 11 * 3, "flushes": 2 * 4})
-    assert outcome.wall_seconds == pytest.approx(20 + 1000 + 33 + 8 + (1 + 10 + 40))
+    assert outcome.wall_seconds == pytest.approx(20 + 1000 + 33 + 8 + 1)
     assert outcome.node_seconds == pytest.approx(5 * outcome.wall_seconds)
 
 
@@ -61,6 +63,17 @@ def test_a_takeover_costs_a_transfer_and_a_restore():
     outcome = simulate([Loss(230, 1, 120)])
     assert get_losses(outcome) == pytest.approx({"takeovers": 10 + 2})
     assert outcome.event_counts["takeover"] == 1
+
+
+@pytest.mark.parametrize(
+    ("notice_seconds", "wait_share", "stall_seconds"),
+    # The shadow of the fourth case replays for 86 - 10 - 5 - 1.25 * (5 + 1) seconds.
+    [(45, 0.5, 10), (60, 0.5, 5), (120, 0, 5), (120, 0.04, 5 - 0.04 * 63.5), (120, 0.5, 0)],
+    ids=["hold", "preload", "shadow_without_waits", "late_shadow", "shadow"],
+)
+def test_a_longer_notice_shortens_the_stall(notice_seconds, wait_share, stall_seconds):
+    outcome = simulate([Loss(230, 1, notice_seconds)], changed_share=0.5, wait_share=wait_share)
+    assert get_losses(outcome) == pytest.approx({"takeovers": stall_seconds + 2})
 
 
 @pytest.mark.parametrize(("time", "recomputed_seconds"), [(250, 50), (205, 105)])

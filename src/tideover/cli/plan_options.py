@@ -90,6 +90,8 @@ _INPUT_OPTIONS: dict[str, tuple[Callable[[str], Any] | int, str]] = {
     "replication_seconds": (units.parse_duration, "Lost to one background copy of each node."),
     "restore_seconds": (units.parse_duration, "A restore, beyond its transfer."),
     "flush_slowdown": (parse_slowdown, "Lost while a flush runs."),
+    "changed_share": (parse_share, "Of the state's pages, between two checkpoints."),
+    "wait_share": (parse_share, "Of a step, in which a node waits for others."),
     "log_share": (parse_share, "What a node receives in a step, over its state."),
     "communication_overhead": (parse_share, "Added to a step under MPI."),
     "zone_count": (1, "The zones that the nodes are in."),

@@ -30,6 +30,8 @@ class Inputs(msgspec.Struct, frozen=True, kw_only=True):
 
     Attributes:
         state_bytes: Of the largest node.
+        changed_share: The share of the state's pages that the steps change.
+        wait_share: The share of a step in which a node waits for others. A shadow gains that.
         duration_seconds: The time that the steps take without the runtime and without faults.
         setup_seconds: The time before the first step. No replacement repeats it.
         reclaim_interval_seconds: The mean time between reclaims in the whole job.
@@ -37,7 +39,7 @@ class Inputs(msgspec.Struct, frozen=True, kw_only=True):
         boot_seconds: The median time from a request to the new node's agent.
         burst_share: The share of the nodes that one burst reclaims.
         pause_seconds: The time for which a checkpoint blocks the ranks.
-        replication_seconds: The time by which one background copy of each node slows the ranks.
+        replication_seconds: What one background copy of each node's changes costs the ranks.
         restore_seconds: A takeover or a rollback, beyond the transfer.
         flush_slowdown: The share of a flush's duration that the ranks lose.
         log_share: The bytes that a node receives in one step, over `state_bytes`.
@@ -51,6 +53,8 @@ class Inputs(msgspec.Struct, frozen=True, kw_only=True):
     ranks_per_node: int = 48
     spare_count: int = 1
     state_bytes: int = 40_000_000_000
+    changed_share: float = 0.5
+    wait_share: float = 0.05
     duration_seconds: float = 5 * 86_400.0
     step_seconds: float = 1.0
     setup_seconds: float = 30.0

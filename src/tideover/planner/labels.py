@@ -25,6 +25,8 @@ INPUT_LABELS: dict[str, tuple[str, Callable[[Any], str]]] = {
     "ranks_per_node": ("--ranks-per-node", str),
     "spare_count": ("--spares", str),
     "state_bytes": ("--state-size", format_size),
+    "changed_share": ("--changed-share", _format_share),
+    "wait_share": ("--wait-share", _format_share),
     "duration_seconds": ("--duration", format_duration),
     "step_seconds": ("--step-time", format_duration),
     "setup_seconds": ("--setup-time", format_duration),

@@ -54,11 +54,16 @@ def measure_inputs(
         values["store_bytes_per_second"] = total_bytes / flush_seconds
     if copy_seconds := _find_median_length(spans.copies):
         transfer_seconds = copy_seconds / copy_count
-        link_rate = commit.largest_group_bytes / transfer_seconds
+        # One of the first checkpoints has copied the whole state, and the later ones its changes.
+        whole_seconds = max(copy_seconds, *(end - start for start, end in spans.copies[:3]))
+        values["changed_share"] = copy_seconds / whole_seconds
+        link_rate = commit.largest_group_bytes * copy_count / whole_seconds
         values["link_bytes_per_second"] = link_rate / LINK_EFFICIENCY
         if "copy" in slowdowns:
             values["replication_seconds"] = slowdowns["copy"] * transfer_seconds
-        values["restore_seconds"] = _measure_restore(index, losses, spans, values, transfer_seconds)
+        values["restore_seconds"] = _measure_restore(
+            index, losses, spans, values, whole_seconds / copy_count
+        )
     values |= _measure_reclaims(index, losses)
     return {name: value for name, value in values.items() if value is not None}
 

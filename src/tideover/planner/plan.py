@@ -7,13 +7,7 @@ from collections.abc import Callable, Iterator
 import msgspec
 from msgspec.structs import replace
 
-from tideover.agent.cache.capacity import (
-    MEMORY_RESERVE_SHARE,
-    MIN_MEMORY_RESERVE_SHARE,
-    OWN_BUNDLE_COUNT,
-    count_cached_copies,
-    count_pinned_copies,
-)
+from tideover.agent.cache.capacity import MEMORY_RESERVE_SHARE, MIN_MEMORY_RESERVE_SHARE
 from tideover.analysis.bill import Item, Prices, Usage, compute_bill
 from tideover.errors import ConfigurationError
 from tideover.planner.inputs import Inputs, Origin
@@ -43,9 +37,9 @@ class Prediction(msgspec.Struct, frozen=True, kw_only=True):
 
     Attributes:
         checkpoint_interval_seconds: For `auto`, the value that the runtime converges to.
-        memory_bytes: Per node, with the whole piece cache in memory.
+        memory_bytes: Per node, with the whole page store in memory.
         spill_bytes: More memory or local disk, for a flush that outlasts the next commit.
-        small_memory_bytes: Per node, with the replicas on a local disk of `small_disk_bytes`.
+        small_memory_bytes: Per node, with the page store on a local disk of `small_disk_bytes`.
         lost_percent: The time lost, over the wall time; both without the wait for capacity.
         lost_percent_range: The lowest and the highest among the runs.
         node_hours: The agents' lifetimes, as in a job's summary. `cost` adds `boot_node_hours`.
@@ -188,9 +182,11 @@ class _Predictor:
         node_hours = mean(run.node_seconds for run in runs) / 3600
         boot_node_hours = mean(run.boot_seconds for run in runs) / 3600
         interval_seconds = timing.compute_checkpoint_interval(_get_seconds_per_loss(inputs))
-        state_count = 1 + count_cached_copies(parameters.replica_count)
-        small_bytes = (1 + OWN_BUNDLE_COUNT) * inputs.state_bytes
-        spill_bytes = count_pinned_copies(parameters.replica_count) * inputs.state_bytes
+        # Each copy of a checkpoint has the state, and the changes of the next one.
+        changed_bytes = math.ceil(inputs.changed_share * inputs.state_bytes)
+        small_bytes = inputs.state_bytes + changed_bytes
+        cached_bytes = parameters.replica_count * small_bytes
+        spill_bytes = parameters.replica_count * changed_bytes
         counts = {name: mean(run.event_counts[name] for run in runs) for name in EVENTS}
         bill = _compute_bill(inputs, parameters, wall_seconds, node_hours + boot_node_hours, counts)
         return Prediction(
@@ -200,10 +196,12 @@ class _Predictor:
             store_interval_seconds=timing.store_interval_seconds,
             spare_count=inputs.spare_count,
             replica_count=parameters.replica_count,
-            memory_bytes=math.ceil(state_count * inputs.state_bytes / (1 - MEMORY_RESERVE_SHARE)),
+            memory_bytes=math.ceil(
+                (inputs.state_bytes + cached_bytes) / (1 - MEMORY_RESERVE_SHARE)
+            ),
             spill_bytes=spill_bytes,
             small_memory_bytes=math.ceil(small_bytes / (1 - MIN_MEMORY_RESERVE_SHARE)),
-            small_disk_bytes=spill_bytes + state_count * inputs.state_bytes - small_bytes,
+            small_disk_bytes=spill_bytes + cached_bytes,
             wall_seconds=wall_seconds,
             lost_seconds=lost,
             lost_percent=_compute_lost_percent(lost, wall_seconds),

@@ -50,7 +50,9 @@ class _Move:
         safe_until: The last safe moment.
         is_lost: The group's ranks are gone, so the job rolls back.
         assigned_at: When the group got a spare.
-        ready_at: From when the job holds for the move.
+        ready_at: From when the job stalls for the move.
+        is_switch: That stall needs no checkpoint.
+        shadow_at: From when the standby's shadow needs a checkpoint.
     """
 
     group: int
@@ -61,6 +63,8 @@ class _Move:
     is_lost: bool = False
     assigned_at: float | None = None
     ready_at: float = math.inf
+    is_switch: bool = False
+    shadow_at: float = math.inf
     hold_seconds: float = 0.0
     done_at: float = math.inf
 
@@ -91,7 +95,7 @@ class Simulation:
 
     def run(self) -> Outcome:
         """Return the outcome."""
-        inputs, timing = self._inputs, self._timing
+        inputs = self._inputs
         work_seconds = inputs.duration_seconds * (1 + inputs.communication_overhead)
         self._start_checkpoint()
         time_limit = MAX_SLOWDOWN * (work_seconds + inputs.setup_seconds + inputs.boot_seconds)
@@ -101,10 +105,7 @@ class Simulation:
             self._reconcile()
             is_finished = self._advance(min(time_limit, self._find_next_time()), work_seconds)
         self._lost["communication"] = work_seconds - inputs.duration_seconds
-        self._lost["finish"] = timing.commit_seconds - inputs.step_seconds
-        self._lost["finish"] += timing.flush_seconds if timing.holder_count > 1 else 0.0
-        if self._commit_at < math.inf:
-            self._lost["finish"] += self._commit_at - self._now
+        self._lost["finish"] = inputs.pause_seconds  # The last checkpoint has only the files.
         end_time = self._now + self._lost["finish"]
         node_seconds, boot_seconds = self._nodes.sum_node_seconds(end_time)
         node_seconds += (inputs.node_count + inputs.spare_count) * inputs.setup_seconds
@@ -131,7 +132,7 @@ class Simulation:
             *(deadline for deadline, _ in self._late_notices),
         ]
         for move in self._moves:
-            times += (move.known_at, move.safe_until, move.ready_at, move.done_at)
+            times += (move.known_at, move.safe_until, move.shadow_at, move.ready_at, move.done_at)
         now = self._now
         return min([time for time in times if time > now], default=math.inf)
 
@@ -220,7 +221,7 @@ class Simulation:
                 margin, takeover_policy.compute_store_margin(notice_seconds, max_loss_seconds)
             )
         may_be_late = takeover_policy.may_finish_late(timing.costs, notice_seconds, margin)
-        self._commit_at += timing.transfer_seconds  # The warned node's copies no longer count.
+        self._commit_at += timing.change_seconds  # The warned node's copies no longer count.
         self._moves.append(
             _Move(group, self._now, deadline, max(self._now, deadline - margin), may_be_late)
         )
@@ -231,7 +232,7 @@ class Simulation:
         self._counts["rollback"] += not any(move.is_lost for move in self._moves)
         for move in self._moves:
             if not move.is_lost:
-                move.ready_at = move.done_at = math.inf
+                move.shadow_at = move.ready_at = move.done_at = math.inf
         self._moves.append(_Move(group, known_at, now, is_lost=True))
         self._commit_at, self._is_held = math.inf, False
         self._repaired_at = {key: time for key, time in self._repaired_at.items() if time > now}
@@ -267,7 +268,9 @@ class Simulation:
             self._counts["takeover"] += 1
             # The hold's copies wait for the move.
             copied_at = now + (timing.holder_count - 1) * timing.transfer_seconds
-            if self._commit_at < math.inf:
+            if move.is_switch:  # The preload, and the replica that the replacement must hold.
+                self._charge("takeovers", 2 * self._inputs.replication_seconds)
+            elif self._commit_at < math.inf:
                 self._commit_at = max(self._commit_at, copied_at)
             self._nodes.record_departure(min(move.deadline, copied_at))
 
@@ -281,7 +284,11 @@ class Simulation:
             self._stall_cause = "capacity" if is_waiting else "recovery"
         elif not self._hold_ranks() and self._commit_at == math.inf:
             is_early_due = any(
-                self._cut_at < move.known_at and (move.assigned_at is None or move.may_finish_late)
+                (
+                    self._cut_at < move.known_at
+                    and (move.assigned_at is None or move.may_finish_late)
+                )
+                or self._cut_at < move.shadow_at <= now
                 for move in moves
             )
             if is_early_due or now >= self._cut_at + self._interval_seconds:
@@ -322,6 +329,12 @@ class Simulation:
 
     def _schedule_copy(self, move: _Move, assigned_at: float) -> None:
         now, inputs, timing = self._now, self._inputs, self._timing
+        switch = None if self._is_held else timing.plan_switch(move.safe_until - now)
+        move.is_switch = switch is not None
+        if switch:
+            move.shadow_at = now + switch.shadow_delay_seconds
+            move.ready_at, move.hold_seconds = now + switch.delay_seconds, switch.stall_seconds
+            return
         # Once the source is gone, the replacement fetches without waiting for the hold.
         fetched_at = min(now, max(assigned_at, move.deadline)) + timing.transfer_seconds
         move.ready_at = now
@@ -329,14 +342,17 @@ class Simulation:
         move.hold_seconds += 0.0 if self._is_held else inputs.pause_seconds
 
     def _hold_ranks(self) -> bool:
-        """Return whether a move needs a hold. That waits for a checkpoint that is being copied."""
+        """Return whether a move stops the ranks. A hold waits for a checkpoint's copies."""
         now = self._now
         ready = [move for move in self._moves if move.ready_at <= now]
         urgent = [move for move in self._moves if move.safe_until <= now]
         if not (ready or urgent):
             self._is_held = False
             return False
-        if not self._is_held:
+        needs_hold = any(
+            not move.is_switch or move.assigned_at is None for move in (*ready, *urgent)
+        )
+        if needs_hold and not self._is_held:
             if self._commit_at < math.inf and not urgent:
                 return True
             self._is_held = True

@@ -1,6 +1,7 @@
 """The durations of single events, from the inputs and the runtime's own rules."""
 
 import math
+from typing import NamedTuple
 
 from tideover.planner.inputs import Inputs
 from tideover.protocol import intervals, takeover_policy
@@ -13,11 +14,20 @@ LINK_EFFICIENCY = 0.98
 FLUSH_EFFICIENCY = 0.94
 
 
+class Switch(NamedTuple):
+    """The delays from a standby's start to the shadow's checkpoint, if any, and to the stall."""
+
+    shadow_delay_seconds: float
+    delay_seconds: float
+    stall_seconds: float
+
+
 class Timing:
     """What each event takes under one choice of settings.
 
     Attributes:
         costs: What the coordinator would measure.
+        change_seconds: The transfer of one node's changed pages. `transfer_seconds` is that of all.
         commit_seconds: From the start of a cut to its record.
         background_seconds: What the copies of one checkpoint cost the running ranks.
     """
@@ -28,6 +38,7 @@ class Timing:
         link_rate = LINK_EFFICIENCY * inputs.link_bytes_per_second
         total_bytes = inputs.node_count * inputs.state_bytes
         self.transfer_seconds = inputs.state_bytes / link_rate
+        self.change_seconds = inputs.changed_share * self.transfer_seconds
         store_rate = min(inputs.store_bytes_per_second, inputs.node_count * link_rate)
         self.store_restore_seconds = total_bytes / store_rate
         flush_rate = min(
@@ -48,7 +59,9 @@ class Timing:
         self.holder_count = min(parameters.replica_count, inputs.node_count + inputs.spare_count)
         copy_count = self.holder_count - 1
         self.commit_seconds = inputs.step_seconds + inputs.pause_seconds
-        self.commit_seconds += copy_count * self.transfer_seconds or self.flush_seconds
+        self.commit_seconds += (
+            copy_count * self.change_seconds if copy_count else self.flush_seconds
+        )
         self.background_seconds = copy_count * inputs.replication_seconds
         uploader_count = min(inputs.node_count, MAX_BACKGROUND_UPLOADS)
         link_share = min(0.5, flush_rate / uploader_count / link_rate)
@@ -57,6 +70,31 @@ class Timing:
     def compute_fetch_seconds(self, *, is_flushing: bool) -> float:
         """Return the mean time for a lost group's bundle, whose holder may be uploading."""
         return self.transfer_seconds / (1 - self._upload_link_share * is_flushing)
+
+    def plan_switch(self, slack_seconds: float) -> Switch | None:
+        """Return None if the time until the last safe moment only allows a hold."""
+        inputs, preload_seconds = self._inputs, self.transfer_seconds
+        slack_seconds -= preload_seconds
+        if slack_seconds <= takeover_policy.PRECOPY_SLACK_FACTOR * self.latency_seconds:
+            return None
+        lag_seconds = self.change_seconds
+        fixed_seconds = inputs.pause_seconds + inputs.restore_seconds
+        if not (
+            takeover_policy.is_shadow_worthwhile(self.costs)
+            and slack_seconds > takeover_policy.SHADOW_SLACK_FACTOR * self.latency_seconds
+        ):
+            return Switch(math.inf, preload_seconds, lag_seconds + fixed_seconds)
+        reserve_seconds = lag_seconds + 2 * inputs.pause_seconds + inputs.step_seconds
+        replay_seconds = min(
+            slack_seconds - lag_seconds - takeover_policy.PRECOPY_SLACK_FACTOR * reserve_seconds,
+            takeover_policy.MAX_SHADOW_TRANSFER_COUNT * self.transfer_seconds,
+            lag_seconds / inputs.wait_share if inputs.wait_share else 0.0,
+        )
+        replay_seconds = max(0.0, replay_seconds)
+        stall_seconds = lag_seconds - inputs.wait_share * replay_seconds + fixed_seconds
+        return Switch(
+            preload_seconds, preload_seconds + lag_seconds + replay_seconds, stall_seconds
+        )
 
     def compute_checkpoint_interval(self, seconds_per_loss: float) -> float:
         """Return the coordinator's choice for this estimate of the time between sudden losses."""
