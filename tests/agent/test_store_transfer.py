@@ -87,6 +87,21 @@ def test_pages_survive_the_store_and_interrupted_downloads(tmp_path):
     assert asyncio.run(fetch_pages(context)) == CONTENTS
 
 
+def test_download_skips_the_blocks_that_the_node_has(tmp_path):
+    async def run():
+        bundle = await caches.capture_pages(source.cache, KEY, b"".join(pages))
+        await Upload(source, bundle, TokenBucket(None)).run()
+        known = (page for index, page in enumerate(pages) if index not in (600, 1700, 4000))
+        await caches.capture_pages(target.cache, ("1-0-4", 0), b"".join(known))
+        assert await fetch_pages(target) == [b"".join(pages)]
+
+    pages = [caches.create_pages([value]) for value in range(1, 8 * 512 - 50)]
+    source, target = create_context(tmp_path), create_context(tmp_path)
+    target.inbound = Mock()
+    asyncio.run(run())
+    assert sum(call.args[0] for call in target.inbound.consume.call_args_list) < 4.1 * PART_BYTES
+
+
 @pytest.mark.parametrize(
     "damage", [lambda data: data[:-1], lambda data: data + b"0", lambda data: b"0" + data[1:]]
 )
@@ -96,6 +111,33 @@ def test_damaged_pages_in_the_store_are_refused(tmp_path, damage):
     path.write_bytes(damage(path.read_bytes()))
     with pytest.raises(CorruptDataError, match="does not match"):
         asyncio.run(fetch_pages(create_context(tmp_path)))
+
+
+@pytest.mark.parametrize("damaged_offset", [None, 0, 5, 300])
+def test_static_pages_are_compressed_and_verified(tmp_path, damaged_offset):
+    async def upload_static_pages():
+        context = create_context(tmp_path)
+        await caches.capture_pages(context.cache, ("1-0-4", 0), content)
+        bundle = await caches.capture_pages(context.cache, KEY, content)
+        await Upload(context, bundle, TokenBucket(None)).run()
+
+    sparse = b"".join((b"%d" % index).ljust(4096, b"\0") for index in range(1200))
+    content = (
+        sparse[: 2 * PART_BYTES] + caches.create_pages(range(1, 513)) + sparse[2 * PART_BYTES :]
+    )
+    asyncio.run(upload_static_pages())
+    (path,) = tmp_path.rglob("*.pages")
+    data = bytearray(path.read_bytes())
+    assert PART_BYTES < len(data) < 1.1 * PART_BYTES
+    context = create_context(tmp_path)
+    if damaged_offset is None:
+        interrupt_streams(context.store, 100_001)
+        assert asyncio.run(fetch_pages(context)) == [content]
+    else:
+        data[damaged_offset : damaged_offset + 8] = b"corrupt!"
+        path.write_bytes(data)
+        with pytest.raises(CorruptDataError, match="does not match its digests"):
+            asyncio.run(fetch_pages(context))
 
 
 def test_damaged_page_is_not_uploaded(tmp_path):

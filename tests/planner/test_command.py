@@ -136,7 +136,8 @@ def test_a_finished_job_gives_the_inputs(job, read_plan):
     assert (inputs["node_count"], inputs["ranks_per_node"]) == (6, 1)
     # The size is that of an image with its interpreter, not that of the final state alone.
     bundles = (job.store_path / JOB_NAME / "checkpoints").glob("*/*/[01]")
-    image_bytes = max(sum(path.stat().st_size for path in item.iterdir()) for item in bundles)
+    page_counts = (sum(int(path.name.split(".")[1]) for path in item.iterdir()) for item in bundles)
+    image_bytes = 4096 * max(page_counts)
     assert image_bytes > 5 * 8 * 64**3
     assert inputs["state_bytes"] == pytest.approx(image_bytes, rel=0.1)
     assert inputs["duration_seconds"] == pytest.approx(150 * inputs["step_seconds"])

@@ -11,13 +11,13 @@ from tideover.checkpoint.pages import PAGE_BYTES
 from tideover.errors import CorruptDataError
 from tideover.paging import hash_pages
 from tideover.protocol.identifiers import BundleKey
+from tideover.store.pack_blocks import BLOCK_PAGES, decompress_block, list_block_slices
 from tideover.store.pack_plan import group_indices
 from tideover.store.packs import Digests, Indices, Pack, PackStore, locate_pages
 from tideover.store.verified_reads import repeat_failed_read
 
-WINDOW_PAGES = 512
 # A new request costs less than reading through a longer gap.
-MAX_GAP_PAGES = 2048
+MAX_GAP_PAGES = 4 * BLOCK_PAGES
 
 Pages = NDArray[np.uint8]
 """One aligned row for each page."""
@@ -63,9 +63,9 @@ class StoredPages:
 
         def download_rest() -> None:
             nonlocal accepted_count
-            start, end = int(page_indices[accepted_count]), int(page_indices[-1]) + 1
-            for pages in self._read_windows(pack, start, end):
-                pace(pages.nbytes)
+            first_index, last_index = (page_indices[[accepted_count, -1]] // BLOCK_PAGES).tolist()
+            start = first_index * BLOCK_PAGES
+            for pages in self._read_blocks(pack, range(first_index, last_index + 1), pace):
                 selected = slice(accepted_count, np.searchsorted(page_indices, start + len(pages)))
                 rows = page_indices[selected] - start
                 digests = np.frombuffer(hash_pages(pages.ctypes.data, len(pages)), np.int64)
@@ -96,23 +96,30 @@ class StoredPages:
             ranges += [PageRange(pack, page_indices[part], part) for part in parts if len(part)]
         return ranges
 
-    def _read_windows(self, pack: Pack, start: int, end: int) -> Iterator[Pages]:
-        """Yield the pages from `start` to `end` in one reused buffer."""
-        memory = np.empty((WINDOW_PAGES + 1) * PAGE_BYTES, np.uint8)
-        buffer = memory[-memory.ctypes.data % PAGE_BYTES :][: WINDOW_PAGES * PAGE_BYTES]
-        remaining_bytes, filled_bytes = (end - start) * PAGE_BYTES, 0
-        for received in self._store.stream_pages(pack, start):
-            data = np.frombuffer(received, np.uint8)
-            while len(data):
-                window = buffer[:remaining_bytes]
-                size = min(len(data), len(window) - filled_bytes)
-                window[filled_bytes : filled_bytes + size], data = data[:size], data[size:]
-                if (filled_bytes := filled_bytes + size) == len(window):
-                    yield window.reshape(-1, PAGE_BYTES)
-                    remaining_bytes, filled_bytes = remaining_bytes - len(window), 0
-                    if not remaining_bytes:
-                        return
-        raise CorruptDataError(
-            f"{self._store.get_object_key(pack)} in the store does not match its digests: it "
-            f"ends {remaining_bytes - filled_bytes} bytes before the end of page {end - 1}"
-        )
+    def _read_blocks(
+        self, pack: Pack, indices: range, pace: Callable[[int], None]
+    ) -> Iterator[Pages]:
+        """Yield the pages of each block, in one reused buffer."""
+        memory = np.empty((2 * BLOCK_PAGES + 1) * PAGE_BYTES, np.uint8)
+        aligned = memory[-memory.ctypes.data % PAGE_BYTES :]
+        page_buffer, frame_buffer = np.split(aligned, [BLOCK_PAGES * PAGE_BYTES])
+        stream, data = filter(len, self._store.stream_blocks(pack, indices[0])), memory[:0]
+        slices = list_block_slices(len(pack.digests))
+        for index in indices:
+            pages = page_buffer[: (slices[index].stop - slices[index].start) * PAGE_BYTES]
+            byte_count = pack.get_block_offset(index + 1) - pack.get_block_offset(index)
+            block = unfilled = pages if byte_count == len(pages) else frame_buffer[:byte_count]
+            while len(unfilled):
+                if not len(data) and not len(data := np.frombuffer(next(stream, b""), np.uint8)):
+                    raise CorruptDataError(
+                        f"{self._store.get_object_key(pack)} in the store does not match its "
+                        f"digests: it ends {len(unfilled)} bytes before the end of block {index}"
+                    )
+                size = min(len(data), len(unfilled))
+                unfilled[:size] = data[:size]
+                unfilled, data = unfilled[size:], data[size:]
+            pace(byte_count)
+            if block is not pages:
+                pages[:] = 0  # The error for a damaged frame must not depend on earlier blocks.
+                decompress_block(block.data, pages.data)
+            yield pages.reshape(-1, PAGE_BYTES)

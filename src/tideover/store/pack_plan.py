@@ -14,7 +14,7 @@ from tideover.store.packs import DIGEST_BYTES, Digests, Indices, Pack, PackStore
 from tideover.store.s3_settings import PART_SIZE
 from tideover.support.libc import PAGE_SIZE
 
-MAX_PACK_PAGES = 8 * PART_SIZE // (PAGE_SIZE + DIGEST_BYTES)
+MAX_PACK_PAGES = (8 * PART_SIZE - PAGE_SIZE) // (PAGE_SIZE + DIGEST_BYTES)
 # Fewer pages are not divided among the streams of an upload.
 MIN_PACK_PAGES = MAX_PACK_PAGES // 4
 # Only the largest of the packs below `MIN_PACK_PAGES` are reused, so that they do not accumulate.
@@ -28,11 +28,11 @@ class PackPlan(NamedTuple):
 
     Attributes:
         copies: The packs to reuse, each with the pages to upload if its copy fails.
-        uploads: The pages of each new pack.
+        uploads: The pages of each new pack, and whether they are static.
     """
 
     copies: list[tuple[Pack, Indices]]
-    uploads: list[Indices]
+    uploads: list[tuple[Indices, bool]]
 
 
 def find_reusable_packs(packs: PackStore, log: CommitLog, key: BundleKey) -> list[Pack]:
@@ -86,11 +86,17 @@ def plan_packs(
     is_covered = np.zeros(len(packs) + 1, np.bool_)  # The last entry is that of index -1.
     is_covered[: len(stored)] = is_covered[reused_indices] = True
     is_new = pack_indices < 0
-    lifetimes = (~is_new & ~is_covered[pack_indices], is_new & is_shared, is_new & ~is_shared)
-    return PackPlan(
-        [(packs[index], groups[index]) for index in reused_indices],
-        [part for mask in lifetimes for part in _split_pages(np.flatnonzero(mask), stream_count)],
-    )
+    lifetimes = [
+        (~is_new & ~is_covered[pack_indices], True),
+        (is_new & is_shared, True),
+        (is_new & ~is_shared, False),
+    ]
+    uploads = [
+        (indices, is_static)
+        for is_selected, is_static in lifetimes
+        for indices in _split_pages(np.flatnonzero(is_selected), stream_count)
+    ]
+    return PackPlan([(packs[index], groups[index]) for index in reused_indices], uploads)
 
 
 def group_indices(pack_indices: Indices, pack_count: int) -> list[Indices]:

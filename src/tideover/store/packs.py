@@ -1,7 +1,8 @@
 """Packs: the objects that hold the pages of a stored bundle.
 
-A pack has pages and then their digests, and is named `ORIGIN.PAGE_COUNT.DIGEST.pages` after the
-checkpoint that uploaded it and the digest of those digests. So a name determines the content.
+A pack has `pack_blocks`, and then a table: the digest of each page, and the end of each block. Its
+name, `ORIGIN.PAGE_COUNT.TABLE_OFFSET.TABLE_DIGEST.pages`, starts with the checkpoint that uploaded
+it, and determines its layout and its pages.
 
 A bundle's packs are all those in its own directory, and they are deleted only with its checkpoint.
 A later checkpoint reuses a pack by a copy within the store. See journal/incremental-flush.md.
@@ -21,12 +22,12 @@ from tideover.errors import CorruptDataError, StoreError
 from tideover.protocol.identifiers import BundleKey
 from tideover.store.base import Bytes, Store
 from tideover.store.checkpoints import get_checkpoint_prefix, stream_object
+from tideover.store.pack_blocks import BLOCK_PAGES
 from tideover.store.verified_reads import repeat_failed_read
-from tideover.support.libc import PAGE_SIZE
 
 DIGEST_BYTES = 16
 TABLE_READER_COUNT = 8
-_PACK_NAME = re.compile(r"[0-9-]+\.([0-9]{1,9})\.([0-9a-f]{32})\.pages")
+_PACK_NAME = re.compile(r"[0-9-]+\.([0-9]{1,9})\.([0-9]{1,12})\.([0-9a-f]{32})\.pages")
 
 Digests = NDArray[np.int64]
 """Two words for each page."""
@@ -41,17 +42,27 @@ class Pack(NamedTuple):
     key: BundleKey
     name: str
     digests: Digests
+    block_ends: Indices
 
     @property
     def byte_count(self) -> int:
         """The size of the object."""
-        return len(self.digests) * (PAGE_SIZE + DIGEST_BYTES)
+        return int(self.block_ends[-1]) + self.digests.nbytes + self.block_ends.nbytes
+
+    def get_block_offset(self, block_index: int) -> int:
+        """Return where a block starts, or with the number of blocks where the table does."""
+        return int(self.block_ends[block_index - 1]) if block_index else 0
+
+    def encode_table(self) -> bytes:
+        """Return what follows the blocks."""
+        return self.digests.tobytes() + self.block_ends.tobytes()
 
 
-def create_pack(key: BundleKey, digests: Digests) -> Pack:
+def create_pack(key: BundleKey, digests: Digests, block_sizes: Sequence[int]) -> Pack:
     """Name a new pack of the bundle `key`."""
-    digest = xxhash.xxh3_128_hexdigest(digests.tobytes())
-    return Pack(key, f"{key[0]}.{len(digests)}.{digest}.pages", digests)
+    pack = Pack(key, "", digests, np.cumsum(block_sizes, dtype=np.int64))
+    digest = xxhash.xxh3_128_hexdigest(pack.encode_table())
+    return pack._replace(name=f"{key[0]}.{len(digests)}.{sum(block_sizes)}.{digest}.pages")
 
 
 class PackStore:
@@ -84,7 +95,7 @@ class PackStore:
                 return list(filter(_PACK_NAME.fullmatch, names))
 
     def read_packs(self, key: BundleKey, names: Sequence[str]) -> list[Pack]:
-        """Read the digests of the packs `names`. Leave out a pack that is damaged or deleted."""
+        """Read the tables of the packs `names`. Leave out a pack that is damaged or deleted."""
 
         def read_pack(name: str) -> Pack | None:
             with contextlib.suppress(CorruptDataError):
@@ -100,7 +111,7 @@ class PackStore:
             self._store.sync_keys(keys)
 
     def upload_pack(self, pack: Pack, parts: Iterable[Bytes]) -> None:
-        """Write a pack. `parts` yields its verified pages, and then its digests."""
+        """Write a pack. `parts` yields the blocks of its verified pages, and then its table."""
         self._store.put_stream(self.get_object_key(pack), parts, byte_count=pack.byte_count)
 
     def copy_pack(self, pack: Pack, key: BundleKey) -> bool:
@@ -116,19 +127,20 @@ class PackStore:
         self._store.sync_keys([target_key])
         return True
 
-    def stream_pages(self, pack: Pack, first_page: int) -> Iterator[Bytes]:
-        """Yield the unverified bytes of a pack from `first_page` on."""
-        return self._stream(self.get_object_key(pack), first_page * PAGE_SIZE)
+    def stream_blocks(self, pack: Pack, first_index: int) -> Iterator[Bytes]:
+        """Yield the unverified bytes of a pack from the block `first_index` on."""
+        return self._stream(self.get_object_key(pack), pack.get_block_offset(first_index))
 
     def _read_table(self, key: BundleKey, name: str) -> Pack:
         match = _PACK_NAME.fullmatch(name)
         assert match is not None
-        object_key = f"{self.get_directory(key)}/{name}"
-        table = b"".join(self._stream(object_key, int(match[1]) * PAGE_SIZE))
-        digest = xxhash.xxh3_128_hexdigest(table)
-        if (len(table), digest) != (int(match[1]) * DIGEST_BYTES, match[2]):
+        object_key, page_count = f"{self.get_directory(key)}/{name}", int(match[1])
+        table = b"".join(self._stream(object_key, int(match[2])))
+        digest, block_count = xxhash.xxh3_128_hexdigest(table), -(-page_count // BLOCK_PAGES)
+        if (len(table), digest) != (page_count * DIGEST_BYTES + block_count * 8, match[3]):
             raise CorruptDataError(f"the table of {object_key} has the digest {digest}")
-        return Pack(key, name, np.frombuffer(table, np.int64).reshape(-1, 2))
+        words = np.frombuffer(table, np.int64)
+        return Pack(key, name, words[: 2 * page_count].reshape(-1, 2), words[2 * page_count :])
 
     def _stream(self, object_key: str, offset: int) -> Iterator[Bytes]:
         try:

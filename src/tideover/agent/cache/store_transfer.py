@@ -24,7 +24,13 @@ from tideover.protocol.identifiers import BundleKey
 from tideover.store.base import Bytes
 from tideover.store.checkpoints import CheckpointStore, PieceEntry
 from tideover.store.commit_log import CommitLog
-from tideover.store.digests import PART_BYTES
+from tideover.store.pack_blocks import (
+    BLOCK_PAGES,
+    SAMPLE_STRIDE,
+    compress_block,
+    compress_pages,
+    list_block_slices,
+)
 from tideover.store.pack_plan import PackPlan, find_reusable_packs, plan_packs
 from tideover.store.packs import Indices, Pack, PackStore, create_pack
 from tideover.store.s3_settings import CONCURRENT_PART_COUNT, PART_SIZE
@@ -35,7 +41,6 @@ from tideover.support.libc import get_address
 from tideover.support.tasks import gather_all, run_in_thread
 
 STREAM_COUNT = 4
-PART_PAGES = PART_BYTES // PAGE_BYTES
 # How soon a waiting upload notices a higher rate or its cancellation.
 PACING_POLL_SECONDS = 0.25
 # The most that an upload has passed to its clients and the store has not confirmed: in each
@@ -224,13 +229,13 @@ class Upload:
         ids, digests = await run_in_thread(_gather_pages, bundle.pages, views, selections)
         plan = await call_store(self._plan_packs, ids, digests) if len(ids) else PackPlan([], [])
 
-        def upload_pages(indices: Indices) -> None:
-            self._upload_pack(create_pack(bundle.key, digests.take(indices, axis=0)), ids[indices])
+        def upload_pages(indices: Indices, is_static: bool) -> None:
+            self._upload_pack(ids[indices], digests.take(indices, axis=0), is_static=is_static)
 
         async def reuse_pack(item: tuple[Pack, Indices]) -> None:
             self._check_cancellation()
             if not await call_store(self._packs.copy_pack, item[0], bundle.key):
-                plan.uploads.append(item[1])
+                plan.uploads.append((item[1], True))
 
         async def upload_object(upload: Callable[[], None]) -> None:
             self._cpus = self._context.cache.cores.list_cpus()
@@ -238,7 +243,7 @@ class Upload:
 
         await _run_streams(reuse_pack, plan.copies)
         uploads = [functools.partial(self._upload_piece, *item) for item in enumerate(entries)]
-        uploads += [functools.partial(upload_pages, indices) for indices in plan.uploads]
+        uploads += [functools.partial(upload_pages, *item) for item in plan.uploads]
         await _run_streams(upload_object, uploads)
 
     def _plan_packs(self, ids: PageIds, digests: Digests) -> PackPlan:
@@ -255,22 +260,38 @@ class Upload:
         pace = self._create_pace(len(view))
         self._checkpoints.upload_piece(self._bundle.key, index, view, entry.digest, pace)
 
-    def _upload_pack(self, pack: Pack, ids: PageIds) -> None:
-        store, pace = self._context.cache.page_store, self._create_pace(pack.byte_count)
+    def _upload_pack(self, ids: PageIds, digests: Digests, *, is_static: bool) -> None:
+        """Only static pages are compressed, since later flushes reuse them."""
+        cache, buffer = self._context.cache, create_scratch(BLOCK_PAGES)
+
+        def read_pages(selected: slice) -> memoryview:
+            pages = buffer[: len(selected_ids := ids[selected]) * PAGE_BYTES]
+            cache.page_store.read_pages(selected_ids, pages)
+            if hash_pages(get_address(pages), len(selected_ids)) != digests[selected].tobytes():
+                raise CorruptDataError(f"a page of {self._bundle.key} has changed in the cache")
+            return pages
+
+        def compress(selected: slice) -> bytes | None:
+            self._check_cancellation()
+            cache.cores.rotate_thread(self._cpus)
+            sample = read_pages(slice(selected.start, selected.stop, SAMPLE_STRIDE))
+            return compress_pages(sample) and compress_block(read_pages(selected))
 
         def iterate_parts() -> Iterator[Bytes]:
-            buffer = create_scratch(PART_PAGES)
-            for start in range(0, len(ids), PART_PAGES):
-                digests = pack.digests[start : start + PART_PAGES]
-                part = buffer[: len(digests) * PAGE_BYTES]
-                pace(len(part))
-                store.read_pages(ids[start : start + PART_PAGES], part)
-                if hash_pages(get_address(part), len(digests)) != digests.tobytes():
-                    raise CorruptDataError(f"a page of {pack.key} has changed in the cache")
-                yield part
-            pace(pack.digests.nbytes)
-            yield pack.digests.tobytes()
+            for selected, block, byte_count in zip(slices, blocks, sizes, strict=True):
+                pace(byte_count)
+                yield block or read_pages(selected)
+            pace(len(table := pack.encode_table()))
+            yield table
 
+        slices = list_block_slices(len(ids))
+        blocks = [compress(selected) if is_static else None for selected in slices]
+        sizes = [
+            len(block) if block else (selected.stop - selected.start) * PAGE_BYTES
+            for selected, block in zip(slices, blocks, strict=True)
+        ]
+        pack = create_pack(self._bundle.key, digests, sizes)
+        pace = self._create_pace(pack.byte_count)
         self._packs.upload_pack(pack, iterate_parts())
 
     def _create_pace(self, object_bytes: int) -> Callable[[int], None]:
