@@ -101,7 +101,10 @@ class Capture:
                 break
             staging.close()
             context.tasks.start(prepare_full_capture(context.cache, self._group))
-            await self._wait_for_room(f"{reply.error}; see --cache-memory and --cache-directory")
+            reason = f"{reply.error}; see --cache-memory and --cache-directory"
+            if (missing_count := sizes.slot_bound - staging.slot_count) > 0:
+                reason = str(context.cache.page_store.create_room_error(missing_count))
+            await self._wait_for_room(reason)
         self._byte_counts.update(enumerate(reply.byte_counts))
         await gather_all(map(self._write_empty_piece, range(rank_count, self._rank_count)))
 
