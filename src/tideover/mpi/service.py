@@ -221,7 +221,7 @@ class MpiService:
     def start_log(self, capacity_bytes: int) -> None:
         """Log what the ranks receive after the last `save`, in `capacity_bytes` for each."""
         self.stop_log()
-        for rank, owner in self._list_engine_ranks():
+        for rank, owner in self._list_engine_ranks() if self.is_parked() else ():
             self._log.senders[rank.rank] = LogSender(owner, capacity_bytes)
 
     def stop_log(self) -> None:

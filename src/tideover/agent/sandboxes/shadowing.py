@@ -12,8 +12,9 @@ from tideover.connections.requests import ShadowRequest
 from tideover.protocol import events, instructions
 from tideover.supervisor import messages
 
-# The logs may take this share of the available memory.
-LOG_MEMORY_SHARE = 0.5
+# The logs may take these shares of the memory. The second is below the reserve of the cache, which
+# may grow meanwhile.
+AVAILABLE_MEMORY_SHARE, TOTAL_MEMORY_SHARE = 0.5, 0.1
 
 
 class Shadowing:
@@ -46,7 +47,7 @@ class Shadowing:
         match instruction:
             case instructions.StartLog():
                 self._logged_id = instruction.checkpoint_id
-                byte_count = int(read_memory().available_bytes * LOG_MEMORY_SHARE)
+                byte_count = _compute_log_capacity()
                 self._send(messages.StartLog(byte_count // len(self._ranks)), ())
                 self._files.start_log()
             case instructions.StopLog() if self._logged_id is not None:
@@ -116,3 +117,12 @@ class Shadowing:
             self._files.add_log_connection(connection)
         else:
             self._send(messages.AddLogConnection(rank), [connection.fileno()])
+
+
+def _compute_log_capacity() -> int:
+    memory = read_memory()
+    limits = (
+        memory.available_bytes * AVAILABLE_MEMORY_SHARE,
+        memory.total_bytes * TOTAL_MEMORY_SHARE,
+    )
+    return int(min(limits))
