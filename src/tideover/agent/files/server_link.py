@@ -59,8 +59,12 @@ class ServerLink:
 
     def close(self) -> None:
         """End the server, and the retries of its calls."""
-        self._is_closed = True
         self._channel.close()
+        self.abandon()
+
+    def abandon(self) -> None:
+        """Ignore the server, which its keeper ends. Killed ranks need it to close their files."""
+        self._is_closed = True
         while self._results:
             self._resolve(None)
         for task in self._calls:
@@ -71,6 +75,8 @@ class ServerLink:
             future.set_result(result)
 
     def _handle_message(self, message: messages.ToAgent) -> None:
+        if self._is_closed:
+            return
         if isinstance(message, Result):
             self._resolve(message)
         elif isinstance(message, messages.Call):

@@ -56,7 +56,13 @@ class FileService:
         self._connections: dict[tuple[int, bool], socket.socket] = {}
 
     def start_server(self) -> tuple[FileServerSettings, int]:
-        """Return a new server's settings, and its end of the channel, which the caller closes."""
+        """Return a new server's settings, and its end of the channel, which the caller closes.
+
+        The sandbox of the previous server has been killed.
+        """
+        if self._link is not None:
+            self._link.abandon()
+            self._link = None
         self.close()
         self._link = link = ServerLink(self._context, self._requests, self._handle_event)
         self._load_result = None
