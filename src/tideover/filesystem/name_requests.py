@@ -74,8 +74,12 @@ class NameRequests:
         """Return the reply for `name`, whose inode's lookup has been counted."""
         self._kernel.set_name(name, attributes.inode if attributes else None)
         name_timeout = 0 if name[1].startswith(INODE_NAME_PREFIX) else self._get_timeout(name[0])
-        if is_private(name[0]) and name[1] in self._context.layout.get_anchors(name[0]):
-            name_timeout = _UNLIMITED_SECONDS  # Also during a restore, since it never changes.
+        if (
+            attributes
+            and is_private(name[0])
+            and self._namespace.is_initial(name, attributes.inode)
+        ):
+            name_timeout = _UNLIMITED_SECONDS  # Other names of a restore may be former ones.
         if attributes is None:
             return fuse.pack_absent_reply(name_timeout)
         self._kernel[attributes.inode].attributes = attributes

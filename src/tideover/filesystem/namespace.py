@@ -17,7 +17,14 @@ from tideover.filesystem.directories import Directories, Parent
 from tideover.filesystem.inodes import Inodes
 from tideover.filesystem.kernel_protocol import RENAME_EXCHANGE, RENAME_NOREPLACE
 from tideover.filesystem.layout import Anchor, Zone
-from tideover.filesystem.records import Attributes, Entry, Name, is_private, raise_errno
+from tideover.filesystem.records import (
+    Attributes,
+    Entry,
+    Name,
+    compute_host_inode,
+    is_private,
+    raise_errno,
+)
 
 MAX_NAME_BYTES = 255
 # Serialises the moves of directories, two of which could otherwise form a cycle.
@@ -63,6 +70,13 @@ class Namespace:
             if attributes := await self._hold_inode(entry):
                 return attributes
         return None
+
+    def is_initial(self, name: Name, inode: int) -> bool:
+        """Return whether a private name is an anchor, or still refers to the host's `inode`."""
+        if name[1] in self._context.layout.get_anchors(name[0]):
+            return True
+        is_changed = self._directories.get_stored_entry(name) is not None
+        return not is_changed and inode == compute_host_inode(*name, True)
 
     async def create(
         self, name: Name, mode: int, link_target: bytes = b"", *, is_exclusive: bool = True
