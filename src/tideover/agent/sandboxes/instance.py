@@ -135,6 +135,9 @@ class SandboxInstance:
                 else:
                     self._end_incarnation()
                     tasks.start(self._clean_up())
+            case instructions.SetLimit():
+                self.cuts.execute(instruction)
+                tasks.start(self.shadowing.measure_capacity())
             case _:
                 self.cuts.execute(instruction)
 

@@ -11,6 +11,7 @@ from tideover.agent.memory import read_memory
 from tideover.connections.requests import ShadowRequest
 from tideover.protocol import events, instructions
 from tideover.supervisor import messages
+from tideover.support.tasks import run_in_thread
 
 # The logs may take these shares of the memory. The second is below the reserve of the cache, which
 # may grow meanwhile.
@@ -41,14 +42,18 @@ class Shadowing:
         self._logged_id: str | None = None  # The checkpoint at which the log starts.
         self._start: instructions.StartShadow | None = None
         self._task: asyncio.Task[None] | None = None
+        self._capacity_bytes = 0
+
+    async def measure_capacity(self) -> None:
+        """Start this with each cut, since `StartLog` cannot wait."""
+        self._capacity_bytes = await run_in_thread(_compute_log_capacity)
 
     def execute(self, instruction: instructions.ShadowInstruction) -> None:
         """Start to carry out `instruction`."""
         match instruction:
             case instructions.StartLog():
                 self._logged_id = instruction.checkpoint_id
-                byte_count = _compute_log_capacity()
-                self._send(messages.StartLog(byte_count // len(self._ranks)), ())
+                self._send(messages.StartLog(self._capacity_bytes // len(self._ranks)), ())
                 self._files.start_log()
             case instructions.StopLog() if self._logged_id is not None:
                 self._logged_id = None
