@@ -64,8 +64,8 @@ def test_shadow_catches_up_through_cuts_and_ends_in_the_call_of_its_original():
         assert not job.replica.is_replay_finished()
         job.source.park_in_calls(60)
         job.wait_until(job.replica.is_replay_finished)
+        job.wait_until(job.source.is_parked)
 
-        assert job.source.is_parked()
         assert job.has_equal_outputs()
         assert job.read_outputs(job.shadow)[0].count("\n") >= 50
         assert job.shadow.get_steps() == [1] * 4

@@ -6,7 +6,7 @@ import itertools
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
-from typing import TypeVar
+from typing import BinaryIO, TypeVar
 
 import numpy as np
 
@@ -178,14 +178,15 @@ class BundleCache:
         """Yield the descriptors of a `PageFiles` for the pinned `bundle`."""
         index = self.page_store.index
 
-        def write_table() -> None:
+        def write_table() -> BinaryIO:
             ids = bundle.pages.ids
+            table = open(create_memory_file("tideover-locations"), "wb")  # noqa: SIM115
             table.write(np.array([len(ids), *map(len, ids)], np.int64).data)
             table.writelines(index.get_locations(item).data for item in ids)
             table.flush()
+            return table
 
-        with index.hold_locations(), open(create_memory_file("tideover-locations"), "wb") as table:
-            await self.cores.run_share(None, write_table)
+        with index.hold_locations(), await self.cores.run_share(None, write_table) as table:
             yield [table.fileno(), *self.page_store.descriptors]
 
     async def has_all_pages(self, pages: BundlePages) -> bool:

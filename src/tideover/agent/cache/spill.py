@@ -81,7 +81,8 @@ async def prepare_load(cache: BundleCache, bundle: Bundle) -> None:
     """Free the memory that the ranks of `bundle` will take, beyond what they already have."""
     pool, state_bytes = cache.pool, bundle.pages.state_bytes
     pool.set_own_bundle_bytes(max(pool.own_bundle_bytes, cache.count_own_bytes(), state_bytes))
-    if (await run_in_thread(read_memory)).available_bytes > AMPLE_MEMORY_FACTOR * pool.own_bundle_bytes:
+    memory = await run_in_thread(read_memory)
+    if memory.available_bytes > AMPLE_MEMORY_FACTOR * pool.own_bundle_bytes:
         return
     deadline = time.monotonic() + MAX_READER_WAIT_SECONDS
     while True:
