@@ -27,7 +27,9 @@ def test_takeover_succeeds_while_the_store_hangs(job, is_coordinator):
     for node in warned:
         os.kill(node.pid, signal.SIGTERM)
     (takeover,) = job.wait_for_events(history.TakeoverFinished)
-    job.wait_for_events(history.Resumed, 4, lambda entry: entry.time >= takeover.time - 0.001)
+    job.wait_for_events(history.Resumed, 1, lambda entry: entry.node_id == takeover.target_id)
+    # Every step needs all four groups.
+    job.wait_for_events(history.StepReached, 1, lambda entry: entry.step > takeover.step + 2)
     assert CommitLog(job.store).read_tail().newest_commit.step <= takeover.step
     server.resume()
     job.wait_for_commit("store")

@@ -71,6 +71,7 @@ def create_parameters(
         flush_bytes_per_second=options.flush_bandwidth
         or (store_bytes_per_second and _FLUSH_SHARE * store_bytes_per_second),
         skips_final_flush=options.skips_final_flush,
+        uses_shadows=options.takeover != "copy",
         keep_count=options.keep,
         keep_interval_seconds=options.keep_interval or 0.0,
         time_scale=time_scale,
@@ -90,8 +91,6 @@ def create_node_settings(
     for pattern in options.ignored_files or ():
         if not (pattern and is_encodable(pattern)):
             raise ConfigurationError(f"--ignore-file needs a path in valid UTF-8, not {pattern!r}")
-    if options.takeover == "live":
-        print_message("--takeover live has no effect: a takeover stops the ranks for its copy")
     if options.shared_directory:
         print_message("--shared-directory has no effect: all ranks share one run directory")
     program = create_program(options)

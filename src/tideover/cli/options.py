@@ -335,6 +335,14 @@ class JobOptions:
             show_default="30s",
         ),
     ] = None
+    takeover: Annotated[
+        Literal["auto", "copy", "live"],
+        typer.Option(
+            case_sensitive=False,
+            help="With copy, no replacement runs as a shadow before it takes over. That is faster "
+            "if it shares its cores with the job. live is the same as auto.",
+        ),
+    ] = "auto"
     skips_final_flush: Annotated[
         bool,
         typer.Option(
@@ -381,9 +389,6 @@ class JobOptions:
     # `migrate` sets this to its `MigrationOptions`, as JSON.
     migration: Annotated[str | None, typer.Option(hidden=True)] = None
     # What these promised always holds, or has one method left. A released job's command has them.
-    takeover: Annotated[
-        Literal["auto", "copy", "live"], typer.Option(hidden=True, case_sensitive=False)
-    ] = "auto"
     shared_directory: Annotated[Path | None, typer.Option(hidden=True)] = None
     job_directories: Annotated[
         list[Path] | None,

@@ -48,12 +48,11 @@ class FaultSchedule:
         """Drive the first launch, and end it by killing every node."""
         await self._advance(driver, 0)
         await self._inject_notice(driver)
+        await _save_checkpoint(driver)  # Otherwise the loss could roll back to the launch.
         await self._advance(driver, 1)
         await self._inject_loss(driver)
         await self._advance(driver, 2)
-        node = driver.cluster.settings.node
-        client = JobClient(open_store(node.store_location, node.job_name), node.token)
-        stored_step = await run_in_thread(Operation(client, None, lambda _: None).save_checkpoint)
+        stored_step = await _save_checkpoint(driver)
         await self._advance(driver, 3)
         self.descriptions.append(
             f"the loss of every node at step {driver.cluster.status.step}, with a resume from "
@@ -95,6 +94,13 @@ class FaultSchedule:
             f"a sudden loss of rank {rank}'s node at step {step}, with a rollback to step "
             f"{recovery.step}"
         )
+
+
+async def _save_checkpoint(driver: Driver) -> int:
+    """Return the step of a new checkpoint in the store."""
+    node = driver.cluster.settings.node
+    client = JobClient(open_store(node.store_location, node.job_name), node.token)
+    return await run_in_thread(Operation(client, None, lambda _: None).save_checkpoint)
 
 
 async def _find_owner(driver: Driver, rank: int) -> Node:
