@@ -5,8 +5,8 @@
         --static-run 8
 
 DIRECTORY is a control group in which this user may create groups with a memory limit. A node's
-limit is `--factor` times its ranks' state, plus `--runtime-size` for the processes that do not grow
-with it. The digest is compared with that under `mpiexec`.
+limit is `--factor` times its ranks' state, plus `--runtime-size` for the processes and the buffers of
+a flush, which do not grow with it. The digest is compared with that under `mpiexec`.
 """
 
 import argparse
@@ -185,7 +185,7 @@ def main():
     parser.add_argument("--cgroup", required=True)
     parser.add_argument("--directory", required=True, help="on a disk, for the store and the cache")
     parser.add_argument("--factor", type=float, default=1.6)
-    parser.add_argument("--runtime-size", type=parse_size, default="200MiB")
+    parser.add_argument("--runtime-size", type=parse_size, default="400MiB")
     parser.add_argument("--no-disk", action="store_true")
     parser.add_argument("--ranks-per-node", type=int, default=2)
     parser.add_argument("--piece-size", type=parse_size, default="256MiB")

@@ -43,6 +43,7 @@ class SimulatedNode:
             monkeypatch.setattr(module, "read_memory", self.read_memory)
             monkeypatch.setattr(module, "is_in_memory", lambda _: not has_disk)
         monkeypatch.setattr(resources, "read_descendants", self.read_descendants)
+        monkeypatch.setattr(resources, "FLUSH_BUFFER_BYTES", 0)  # It exceeds the whole node.
         monkeypatch.setattr(resources, "raise_oom_score", Mock())
         monkeypatch.setattr(resources, "count_oom_kills", lambda: self.kill_count)
         self.resources = resources.NodeResources(context)

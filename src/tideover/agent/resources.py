@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from tideover.agent.autogroups import POLL_SECONDS, lower_rank_autogroups
 from tideover.agent.cache import capacity
 from tideover.agent.cache.spill import prepare_capture, shrink_cache
+from tideover.agent.cache.store_transfer import MAX_IN_FLIGHT_BYTES
 from tideover.agent.context import NodeContext
 from tideover.agent.local_faults import find_local_fault
 from tideover.agent.memory import count_oom_kills, read_memory
@@ -36,6 +37,8 @@ MIN_QUIET_SECONDS = 0.5
 TOLERATED_EXCESS_SHARE = 0.03
 # What a load takes beside the ranks: the supervisor, the file server and the buffers of transfers.
 SANDBOX_BYTES = 96 << 20
+# A flush allocates these between two samples.
+FLUSH_BUFFER_BYTES = MAX_IN_FLIGHT_BYTES
 # Ranks that have grown by less than this share count as unchanged.
 MIN_GROWTH_SHARE = 0.1
 # Of the free memory. The ranks may be about to allocate more.
@@ -171,7 +174,8 @@ class NodeResources:
             self._growth.estimate_growth(item, restored_bytes)
             for item in (usages, read_descendants())
         )
-        growth_bytes += int(bool(restored_bytes) * SANDBOX_BYTES * context.settings.memory_share)
+        runtime_bytes = FLUSH_BUFFER_BYTES + SANDBOX_BYTES * bool(restored_bytes)
+        growth_bytes += int(runtime_bytes * context.settings.memory_share)
         self._rank_pids = [pid for pid, usage in usages.items() if usage.role == "rank"]
         self._rank_bytes = sum(usages[pid].anonymous_bytes for pid in self._rank_pids)
         self.activity.add_sample(usages, time.monotonic())
