@@ -67,6 +67,7 @@ class NodeResources:
         self._rank_bytes = self._reserved_rank_bytes = 0
         self._rank_pids: list[int] = []
         self._is_sharing_cores = False
+        context.cache.handle_transfer_start = self._start_sharing_cores
         self._max_budget_bytes = math.inf
         self._oom_kill_count = count_oom_kills()
         self._pool.measure_budget = self._measure_budget

@@ -112,8 +112,6 @@ class RankCores:
     def _serve_calls(self, cpu: int | None, inbox: _Inbox) -> None:
         with contextlib.suppress(OSError):  # The CPU has left the control group's set.
             os.sched_setaffinity(0, os.sched_getaffinity(os.getpid()) if cpu is None else {cpu})
-        if cpu is not None:
-            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
         while True:
             try:
                 self._run_call(cpu, inbox, *inbox.get(timeout=IDLE_THREAD_SECONDS))
