@@ -5,8 +5,8 @@
         --static-run 8
 
 DIRECTORY is a control group in which this user may create groups with a memory limit. A node's
-limit is `--factor` times its ranks' state, plus `--runtime-size` for the processes and the buffers of
-a flush, which do not grow with it. The digest is compared with that under `mpiexec`.
+limit is `--factor` times its ranks' state, plus `--runtime-size` for the processes and the buffers
+of a flush, which do not grow with it. The digest is compared with that under `mpiexec`.
 """
 
 import argparse
