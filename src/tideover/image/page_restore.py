@@ -34,7 +34,6 @@ _RUNS_ADDRESS, _RUN = (
 )
 _READ_WRITE = mmap.PROT_READ | mmap.PROT_WRITE
 _MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000
-_NO_HUGE_PAGES = "nh"
 
 
 class MappedSpace(NamedTuple):
@@ -106,25 +105,24 @@ class _ProcessWriter:
     def _add_area(self, area: MemoryArea) -> None:
         kept = self._space.kept_ranges.get(area.start)
         content = restore_job.ZERO_CONTENT if area.file is None else restore_job.FILE_CONTENT
-        allows_huge_pages = area.file is None and _NO_HUGE_PAGES not in area.flags
         for run in area.pages:
             if self._sections.get_reader(run) is not self._reader:
                 raise CorruptDataError(f"process {self._space.process.pid} has two page sections")
             self.page_count += run.page_count
             start, end = run.offset, run.offset + run.page_count * PAGE_SIZE
             if kept is None or end <= kept.start or kept.end <= start:
-                self._add_run(run, (start, end), content, allows_huge_pages)
+                self._add_run(run, (start, end), content)
                 continue
             low, high = max(start, kept.start), min(end, kept.end)
-            self._add_run(run, (low, high), kept.locate_digest(low), False)
+            self._add_run(run, (low, high), kept.locate_digest(low))
             for gap in list_gaps((start, end), [(low, high)]):
-                self._add_run(run, gap, content, allows_huge_pages)
+                self._add_run(run, gap, content)
 
-    def _add_run(self, run: PageRun, part: Range, content: int, allows_huge_pages: bool) -> None:
+    def _add_run(self, run: PageRun, part: Range, content: int) -> None:
         start, end = part
         first_page = run.first_page + (start - run.offset) // PAGE_SIZE
         page_count = (end - start) // PAGE_SIZE
-        self._runs += _RUN.pack(start, page_count, first_page, content, allows_huge_pages)
+        self._runs += _RUN.pack(start, page_count, first_page, content)
 
     def prepare_job(self) -> None:
         """Queue the calls that clear the kept pages outside the runs, and map the job's memory."""

@@ -40,14 +40,13 @@ ZERO_CONTENT, FILE_CONTENT = 0, 1
 # The descriptors of the process.
 SECTION_DESCRIPTOR, TABLE_DESCRIPTOR, MEMORY_DESCRIPTOR, DISK_DESCRIPTOR = 0, 1, 2, 3
 CLAIMED_PAGE_COUNT = 2048  # By one thread at a time.
-_HUGE_PAGE_COUNT = 512
-_HUGE_PAGE_BYTES = _HUGE_PAGE_COUNT * PAGE_BYTES
+_BLOCK_PAGE_COUNT = 512  # For one read of the disk, or of the residency.
 _CACHED_PAGE_COUNT = 64  # So many pages are read from memory, and then hashed in the L2 cache.
 _ZERO_FIRST_WORD: int
 _ZERO_SECOND_WORD: int
 _ZERO_FIRST_WORD, _ZERO_SECOND_WORD = struct.unpack("<2q", xxh3_128_digest(bytes(PAGE_BYTES)))
 _PREAD64, _MADVISE, _MINCORE = int(Call.PREAD64), int(Call.MADVISE), int(Call.MINCORE)
-_MADV_POPULATE_WRITE, _MADV_COLLAPSE = 23, 25
+_MADV_POPULATE_WRITE = 23
 _PAGE_WORD_COUNT = PAGE_BYTES // 8
 _EBADMSG = errno.EBADMSG
 
@@ -69,7 +68,6 @@ class Run(Structure):
     page_count: int
     first_page: int
     content: int
-    allows_huge_pages: int
 
 
 class RestoreJob(Structure):
@@ -109,7 +107,7 @@ class Read(Structure):
     indices: IndexArray
 
 
-_RUN_BYTES, _READ_BYTES, _READ_INDEX_BYTES = get_size(Run), get_size(Read), 4 * _HUGE_PAGE_COUNT
+_RUN_BYTES, _READ_BYTES, _READ_INDEX_BYTES = get_size(Run), get_size(Read), 4 * _BLOCK_PAGE_COUNT
 _KEPT_OFFSET, _MISSING_OFFSET = (
     get_fields(RestoreJob)[name][0] for name in ("kept_count", "missing_count")
 )
@@ -131,9 +129,9 @@ def _hash_kept_page(address: int, digest: Digest) -> None:
 @callback
 def survey_pages(address: int, page_count: int, digests: int) -> int:
     """Write the digests of the resident pages into the zeroed array `digests`."""
-    residency = ByteArray(allocate_on_stack(_HUGE_PAGE_COUNT))
-    for first in range(0, page_count, _HUGE_PAGE_COUNT):
-        start, count = address + first * PAGE_BYTES, min(_HUGE_PAGE_COUNT, page_count - first)
+    residency = ByteArray(allocate_on_stack(_BLOCK_PAGE_COUNT))
+    for first in range(0, page_count, _BLOCK_PAGE_COUNT):
+        start, count = address + first * PAGE_BYTES, min(_BLOCK_PAGE_COUNT, page_count - first)
         if call_system(_MINCORE, start, count * PAGE_BYTES, residency, 0, 0, 0) == 0:
             for index in range(count):
                 if residency[index] & 1:
@@ -197,7 +195,7 @@ def _write_page(job: RestoreJob, read: Read, address: int, index: int) -> None:
             return
         descriptor, offset = MEMORY_DESCRIPTOR, (location & SLOT_MASK) * PAGE_BYTES
         if location & DISK_SLOT:
-            descriptor, max_page_count = DISK_DESCRIPTOR, _HUGE_PAGE_COUNT
+            descriptor, max_page_count = DISK_DESCRIPTOR, _BLOCK_PAGE_COUNT
     size = read.page_count * PAGE_BYTES
     is_adjacent = address == read.address + size and offset == read.offset + size
     if not is_adjacent or descriptor != read.descriptor or read.page_count >= max_page_count:
@@ -222,28 +220,11 @@ def _has_content(job: RestoreJob, run: Run, page: int, index: int) -> bool:
 
 
 @native
-def _allocate_huge_page(job: RestoreJob, address: int, first_page: int) -> None:
-    """One fault replaces 512, unless most pages are zeros. A kernel may lack the advice."""
-    zero_count = 0
-    for position in range(first_page, first_page + _HUGE_PAGE_COUNT):
-        zero_count += job.sequence[position] == NO_INDEX
-    if zero_count < _HUGE_PAGE_COUNT // 4:
-        Word(address).value = 0
-        call_system(_MADVISE, address, _HUGE_PAGE_BYTES, _MADV_COLLAPSE, 0, 0, 0)
-
-
-@native
 def _restore_pages(job: RestoreJob, read: Read, run: Run, start: int, end: int) -> None:
     kept_count = 0
     read.is_unpopulated = run.content == ZERO_CONTENT
     for page in range(start, end):
         address, index = run.address + page * PAGE_BYTES, job.sequence[run.first_page + page]
-        if (
-            run.allows_huge_pages
-            and not address % _HUGE_PAGE_BYTES
-            and page + _HUGE_PAGE_COUNT <= run.page_count
-        ):
-            _allocate_huge_page(job, address, run.first_page + page)
         if index != NO_INDEX and index >= job.digest_count:
             job.error = -_EBADMSG
         elif _has_content(job, run, page, index):
