@@ -1,0 +1,98 @@
+# Takeover with pre-copy, shadow and switch
+
+## Problem
+
+A warned reclaim held the whole job for a checkpoint of all nodes, the transfer of a whole bundle and the start of new processes: 1.66 T, where T is
+one node's state over its link. The target is 0.1 T. [shadow-replay.md](shadow-replay.md) has the log and the replay. This entry has the protocol.
+
+## Roofline
+
+Let d be the share of the pages that each step changes, c one capture, and w the share of the departing node's time that its slowest rank waits for other nodes.
+
+| Method | Stall |
+|---|---|
+| Stop-and-copy | T |
+| Static pages first | d T + 2 c. Pre-copy cannot converge, since a step rewrites d T in less time than the link needs. |
+| A shadow from one cut, for a time S | max(0, d T + c - w S) + 2 c |
+| Shadows of k waves of ranks | About d T / k + k c |
+
+S is the notice, less the safety margin (2 T and 10%), the preload (T) and the shadow's own load (d T). With the lab's notice of 9.4 T that leaves about 4 T.
+So at d = 0.5 a shadow reaches the floor only if w is at least 13%.
+
+## Design
+
+| Decision | Instead of | Reason |
+|---|---|---|
+| The shadow only predicts pages. The replacement loads the source's image. | The shadow becomes the group, after a comparison of digests | No result depends on the replay, and a bad shadow needs no path of its own: the load just lacks more pages. |
+| The standby loads the newest commit before the shadow's cut | One cut at the notice | The first lag is d T and not T, and the processes exist already. |
+| A *switch* is a cut with a list of moving groups, which the coordinator orders | Peers that close their sockets among themselves | An abandoned switch keeps its sockets, so no link has an epoch. The phases and the sum of bytes in flight are those of every cut. |
+| Every other group pauses its links | Only those that the source names | A connecting rank writes before the source has accepted it, and any file server may call the source's. |
+| One switch at a time, for all ready groups | One each | A burst stops the job once. All earlier phases overlap freely. |
+| A switch becomes a hold at the last safe moment, after an obstacle or a failed pull, and at a timeout | Remedies of its own | Hedges, uploads and evictions stay in one place, and the safety margin is unchanged. |
+| A takeover waits one commit latency for further notices | Moving when ready | Three notices 1.5 s apart stopped the job twice, and now once (simulated). |
+
+The group stays longer on its warned node than before. If that node dies before its deadline, the job rolls back where it used to have moved.
+
+## What each change gained
+
+Measured with `python -m benchmarks.takeover`, T = 2.5 s, d = 0.5, on one machine. Each result equalled `mpiexec`'s.
+
+| Change | Ranks | Stall in T | Runs |
+|---|---|---|---|
+| Before | 2 x 8 | 1.66, all costs | |
+| Preload and switch, with the page store, but new processes at each load | 2 x 1 | 0.65 | 1 |
+| Also the load in place | 2 x 8, quiet machine | 0.58, 0.58, 0.65 | 3 |
+| Also a shadow; equal ranks, w about 7% | 2 x 1 | 0.39, 0.40 | 1, with 2 reclaims |
+| The same; steps of 1.3 ms, and 24 processes that share the caches | 2 x 8, quiet machine | 0.59, 0.60, 0.61 | 3 |
+| The same; the departing node waits for a slower one (225 MB, T = 2.25 s) | 2 x 1 | 0.11 | 1 |
+
+The loss from the notice until the source has gone was 0.28, 0.72 and 0.89 T in the third row, and 0.80, 1.01 and 1.06 T in the fifth. The rate of
+undisturbed steps varied by 20% within those runs, which is as much as the effect. In the fifth row the shadow slowed the job by a third, never gained,
+and was dropped after 2.6 s. Separate machines do not share caches.
+
+## Coordinator rounds while ranks wait
+
+| | Before | Now |
+|---|---|---|
+| Checkpoint: arrived, frozen, saved | 3 | 3 |
+| Takeover: arrived, frozen, saved, loaded | 4 | |
+| Switch: frozen, saved, loaded | | 3 |
+| Switch after a shadow: frozen, loaded | | 2 |
+
+A switch needs no boundary, and the load from the source is ordered with the capture. With few nodes a round takes 1 to 3 ms, so the three of a checkpoint
+stay. Each has a reason: a group that froze on arrival would stop the sends that others need to arrive, and one that thawed after its own capture could write
+to a file server that has not saved. From 32 members on, a round waits for a gap of 2 us per member. No other timer is on these paths, since one was removed:
+a standby asked for the shadow's bundle before its capture had ended, and retried after 0.5 s.
+
+## First copies
+
+A round scanned all requests for each holder, and all safe nodes for each request. Seconds for one round of `FirstCopies`, without a hold's and with a commit's bundles:
+
+| Nodes, warned | Before | With indexes |
+|---|---|---|
+| 1,000, 125 | 0.19 | 0.01 |
+| 1,000, 750 | Not done after 190 | 0.06 |
+| 4,000, 500 | | 0.04 |
+| 4,000, 3,000 | | 0.33 |
+
+## Not built
+
+**An idle spare that holds some group's bundle.** Two groups of two ranks had 12% of their distinct pages in common in MITgcm, and 29 to 39% in ROMS's
+upwelling case (measured, one checkpoint each). That shortens the preload, which the job does not wait for, and one loss in twenty. It is worth 0.02 to
+0.05 T for each reclaim, and costs a running node one more whole transfer for each, about 0.05 to 0.1 T (both projected). A fetch of only the common pages would change that.
+
+**A preload of only the static pages** would lengthen S by d T, and gain w d T: 0.04 T at w = 7%.
+
+## What failed
+
+- A switch ended when the first source of a burst had exited, because its bundle was then on no node: a standby that pulls pages holds none.
+- The shadow's checkpoint was still being copied when the shadow had caught up. It counted as overdue, and a hold replaced it and dropped the shadow.
+  A switch now runs beside it. The replacement must then know that checkpoint's time at risk, or it would pause the job long after the commit.
+- A standby with a slow link kept the hold's only first copy until the source died. One whose load has outlasted a switch now counts as slow.
+- Seed 30000298: another group's first copy took the standby's link 6 ms before the standby's own source was free. A load that cannot wait now goes to any idle node.
+- The first design stopped the source at a step boundary, with a limit for the shadow. The end of the log is simpler, saves two rounds, and needs no steps.
+
+## What stands in the way
+
+A node that hardly waits. Its shadow cannot gain, and the stall stays at d T. Only waves can change that, and they need a capture, a log and a sandbox
+for each subset of a group's ranks, with the messages inside the node in the log.
