@@ -37,18 +37,24 @@ The group stays longer on its warned node than before. If that node dies before 
 
 Measured with `python -m benchmarks.takeover`, T = 2.5 s, d = 0.5, on one machine. Each result equalled `mpiexec`'s.
 
-| Change | Ranks | Stall in T | Runs |
+| Change | Nodes x ranks | Stall in T | All costs in T |
 |---|---|---|---|
-| Before | 2 x 8 | 1.66, all costs | |
-| Preload and switch, with the page store, but new processes at each load | 2 x 1 | 0.65 | 1 |
-| Also the load in place | 2 x 8, quiet machine | 0.58, 0.58, 0.65 | 3 |
-| Also a shadow; equal ranks, w about 7% | 2 x 1 | 0.39, 0.40 | 1, with 2 reclaims |
-| The same; steps of 1.3 ms, and 24 processes that share the caches | 2 x 8, quiet machine | 0.59, 0.60, 0.61 | 3 |
-| The same; the departing node waits for a slower one (225 MB, T = 2.25 s) | 2 x 1 | 0.11 | 1 |
+| Before (an earlier measurement) | | | 1.66 |
+| Preload and switch, with the page store, but new processes at each load | 2 x 1, busy machine | 0.65 | 0.70 |
+| Also the load in place | 4 x 2, uneven | 0.55, 0.55, 0.55 | 0.42, 0.58, 1.16 |
+| Also a shadow. The departing node waits for a rank with twice the work. | 4 x 2, uneven | 0.03, 0.04, 0.04 | 0.06, 0.13, 0.92 |
+| A shadow of equal ranks, with w about 7% | 2 x 1, busy machine | 0.39, 0.40 | 0.70, 0.84 |
+| No shadow; equal ranks, steps of 1.3 ms | 2 x 8 | 0.58, 0.58, 0.65 | 0.28, 0.72, 0.89 |
+| A shadow there | 2 x 8 | 0.59, 0.60, 0.61 | 0.80, 1.01, 1.06 |
 
-The loss from the notice until the source has gone was 0.28, 0.72 and 0.89 T in the third row, and 0.80, 1.01 and 1.06 T in the fifth. The rate of
-undisturbed steps varied by 20% within those runs, which is as much as the effect. In the fifth row the shadow slowed the job by a third, never gained,
-and was dropped after 2.6 s. Separate machines do not share caches.
+Each figure is one reclaim. The rows with three ran alternately with and without shadows, on a machine that ran nothing else. The uneven rows have
+`--nodes 4 --ranks-per-node 2 --piece-size 56MB --large-factor 2`.
+
+"All costs" runs from the notice until the source has gone, about 8 s. The rate of undisturbed steps varied by 20 to 30% within a run, which is 0.6 T over that
+time. So this column can neither show nor refute 0.1 T. In the run with 0.92 the steps had slowed before the notice.
+
+In the last row 24 processes shared the machine's caches. The shadow slowed the job by a third, never gained, and was dropped after 2.6 s.
+Separate machines share no cache. `--takeover copy` switches shadows off.
 
 ## Coordinator rounds while ranks wait
 
@@ -66,7 +72,7 @@ a standby asked for the shadow's bundle before its capture had ended, and retrie
 
 ## First copies
 
-A round scanned all requests for each holder, and all safe nodes for each request. Seconds for one round of `FirstCopies`, without a hold's and with a commit's bundles:
+A round scanned all requests for each holder, and all safe nodes for each request. Seconds for one round of `FirstCopies`, with a hold's and a commit's bundles (one run each):
 
 | Nodes, warned | Before | With indexes |
 |---|---|---|
