@@ -87,6 +87,11 @@ def list_locks(descriptor: int) -> list[FileLock]:
         locks.append(FileLock(LockKind(kind), lock_type, pid, start, length))
 
 
+def has_locks() -> bool:
+    """Return whether `list_locks` is needed. `prepare_snapshot` notices if this has missed one."""
+    return bool(_control_server(PREPARE_SNAPSHOT_IOCTL).rstrip(b"\0"))
+
+
 def prepare_snapshot() -> None:
     """Wait for the kernel's writes of pages that were mapped, which can outlast `munmap`.
 

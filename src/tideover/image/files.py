@@ -9,7 +9,7 @@ import stat
 
 from xxhash import xxh3_128
 
-from tideover.filesystem.references import FileReference, resolve_reference
+from tideover.filesystem.references import FileReference, has_locks, resolve_reference
 from tideover.image.contents import (
     PagePlan,
     list_data_ranges,
@@ -72,6 +72,11 @@ class FileTable:
         }
         self._indices: dict[InodeKey | FileReference | bytes, int] = {}
         self._mapped_only_indices: set[int] = set()
+
+    @functools.cached_property
+    def has_server_locks(self) -> bool:
+        """Whether any file of the mount is locked. Each file's locks take two requests."""
+        return has_locks()
 
     def is_on_mount(self, device: int) -> bool:
         return device == self._mount_device

@@ -32,7 +32,7 @@ def save_locks(
         length = 0 if end == "EOF" else int(end) + 1 - int(start)
         locks.append(FileLock(_KINDS[kind], lock_type, pid, int(start), length))
     if has_server_locks and not description.flags & os.O_PATH:
-        locks = list_locks(description.descriptor)
+        locks = list_locks(description.descriptor) if files.has_server_locks else []
     return [lock for lock in locks if lock.kind != LockKind.POSIX or lock.pid == pid]
 
 
