@@ -104,7 +104,7 @@ def test_restore_names_a_mapped_file_with_other_content(tmp_path):
 def test_unknown_kind_is_refused_by_name(path, name):
     owner = types.SimpleNamespace(label="rank 3", pid=os.getpid())
     status = os.stat_result((0,) * 10)
-    description = OpenDescription(owner, 7, -1, path, status, "", 0)
+    description = OpenDescription(owner, 7, path, status, "", 0)
     inspection = types.SimpleNamespace(streams={})
     with pytest.raises(ProgramError, match=f"rank 3, in descriptor 7, has .*{name}"):
         classify_description(description, inspection)

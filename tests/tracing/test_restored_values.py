@@ -218,3 +218,13 @@ def test_client_library_reads_the_same_cpu_times_without_the_tracer(driver):
     rows.append(driver.read_value())
     supervisor.resume()
     assert all(list(column) == sorted(column) for column in zip(*rows, strict=True))
+
+
+@pytest.mark.parametrize("name", ["OWN", "SIG"])
+def test_descriptor_keeps_the_settings_of_its_signal(driver, name):
+    pid = driver.start_expressions("import fcntl; reader, writer = os.pipe()")
+    value = pid if name == "OWN" else 10
+    driver.evaluate(f"fcntl.fcntl(reader, fcntl.F_SET{name}, {value})")
+    driver.restore()
+    expression = f"[fcntl.fcntl(item, fcntl.F_GET{name}) for item in (reader, writer)]"
+    assert driver.evaluate(expression) == [value, 0]

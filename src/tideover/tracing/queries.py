@@ -62,6 +62,7 @@ class ProcessAnswers(NamedTuple):
         interval_timers: The itimerval of each of `INTERVAL_TIMERS`.
         permitted_components: The mask of XSAVE components, which is 0 on Linux 5.14.
         descriptors: In order. Sockets and anonymous inodes of the runtime can be missing.
+        ownerless_descriptors: These are known to have no settings of F_SETOWN and F_SETSIG.
         mapping_text, page_ranges: The outputs of `scan_memory`.
     """
 
@@ -77,6 +78,7 @@ class ProcessAnswers(NamedTuple):
     break_address: int
     barrier_commands: list[int]
     descriptors: list[int]
+    ownerless_descriptors: set[int]
     mapping_text: bytes
     page_ranges: "array[int]"
     threads: dict[int, ThreadAnswers]
@@ -189,11 +191,13 @@ def _read_process_answers(
     _, dumpable, huge_page_mode, break_address, list_error, scan_error, *barrier_results = results
     if list_error or scan_error:  # As if it is not dumpable, or has no free descriptor.
         with make_dumpable([process] if dumpable != 1 else []):
-            descriptors = procfs.list_descriptors(process.pid)
+            descriptors, ownerless = procfs.list_descriptors(process.pid), set[int]()
             text, ranges = _scan_other_memory(process.pid)
     else:
         numbers, text, ranges = map(process.read_memory, _OUTPUT_ADDRESSES, outputs[-3:])
-        descriptors = sorted(array("q", numbers))
+        pairs = sorted(struct.iter_unpack("2q", numbers))
+        descriptors = [number for number, _ in pairs]
+        ownerless = {number for number, is_ownerless in pairs if is_ownerless}
     registrations = zip(BARRIER_REGISTRATIONS.values(), barrier_results, strict=True)
     return ProcessAnswers._make(
         (
@@ -203,6 +207,7 @@ def _read_process_answers(
             break_address,
             [command for command, result in registrations if result == 0],
             descriptors,
+            ownerless,
             text,
             array("q", ranges),
             threads,

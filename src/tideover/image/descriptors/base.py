@@ -10,7 +10,7 @@ from typing import Any
 from tideover.image.files import InodeKey
 from tideover.image.records import DescriptionState
 from tideover.image.state import InspectedProcess, Inspection, Restoration
-from tideover.support.libc import Call, call_kernel
+from tideover.support.libc import Call, call_kernel, copy_descriptor
 
 _KCMP_FILE = 0
 _KCMP_ORDER = (0, -1, 1)  # Equal, less and greater.
@@ -21,18 +21,25 @@ class OpenDescription:
     """An open file description, which `owner` has as descriptor `number`.
 
     Attributes:
-        descriptor: The supervisor's duplicate.
         path: The target of its link in /proc.
         info: The text of its `fdinfo`.
     """
 
     owner: InspectedProcess
     number: int
-    descriptor: int
     path: bytes
     status: os.stat_result
     info: str
     flags: int
+
+    @functools.cached_property
+    def descriptor(self) -> int:
+        """The supervisor's duplicate. For a file of the mount, closing it takes a request."""
+        return copy_descriptor(self.owner.pid, self.number)
+
+    def close_duplicate(self) -> None:
+        if "descriptor" in vars(self):
+            os.close(self.descriptor)
 
     @property
     def label(self) -> str:

@@ -18,7 +18,6 @@ from tideover.image.files import InodeKey
 from tideover.image.records import Description, Descriptor, Epoll, TimerReader
 from tideover.image.state import InspectedProcess, Inspection, Restoration
 from tideover.support import procfs
-from tideover.support.libc import copy_descriptor
 from tideover.tracing.stopped import StoppedThread
 
 _F_SETOWN_EX, _F_GETOWN_EX = 15, 16
@@ -53,7 +52,7 @@ def save_descriptors(
         return descriptions, tables
     finally:
         for item in scan.descriptions:
-            os.close(item.descriptor)
+            item.close_duplicate()
 
 
 def _list_own_descriptors(process: InspectedProcess, inspection: Inspection) -> list[int]:
@@ -94,16 +93,19 @@ def _scan_descriptor(
         index = candidates[position]
     else:
         candidates.insert(position, index := len(scan.descriptions))
-        path, descriptor = os.readlink(link_path), copy_descriptor(process.pid, number)
+        path = os.readlink(link_path)
         scan.descriptions.append(
-            OpenDescription(process, number, descriptor, path, status, info, flags & ~os.O_CLOEXEC)
+            OpenDescription(process, number, path, status, info, flags & ~os.O_CLOEXEC)
         )
     locks = save_locks(scan.descriptions[index], process.pid, info, scan.files)
     return Descriptor(number, index, bool(flags & os.O_CLOEXEC), locks)
 
 
 def _read_signal_owner(description: OpenDescription) -> tuple[int, int, int] | None:
-    if description.flags & os.O_PATH:
+    if (
+        description.flags & os.O_PATH
+        or description.number in description.owner.answers.ownerless_descriptors
+    ):
         return None
     reply = fcntl.fcntl(description.descriptor, _F_GETOWN_EX, bytes(_OWNER.size))
     owner_type, owner_id = _OWNER.unpack(reply)

@@ -6,7 +6,15 @@ In a frozen process this work, which grows with the memory, runs on that process
 import errno
 
 from tideover.native.functions import allocate_on_stack, call_system, callback, native
-from tideover.native.structures import Array, Int64Array, Structure, UInt8, UInt16, get_size
+from tideover.native.structures import (
+    Array,
+    Int32Array,
+    Int64Array,
+    Structure,
+    UInt8,
+    UInt16,
+    get_size,
+)
 from tideover.paging.kernel.hashing import PAGE_BYTES
 from tideover.paging.kernel.page_map import IS_GUARD, SCAN_BYTES, Regions, RegionScan, read_regions
 from tideover.paging.kernel.system_calls import close_descriptor, open_file
@@ -17,6 +25,7 @@ BUFFER_BYTES = 64 << 10
 PRIVATE_PAGES, GUARD_PAGES = 1, 2
 _READ, _PREAD64 = int(Call.READ), int(Call.PREAD64)
 _GETDENTS64, _FSTATFS = int(Call.GETDENTS64), int(Call.FSTATFS)
+_FCNTL, _F_GETSIG, _F_GETOWN_EX = int(Call.FCNTL), 11, 16
 _ENOBUFS, _ESRCH = errno.ENOBUFS, errno.ESRCH
 _RUNTIME_START, _RUNTIME_END = RUNTIME_ADDRESSES.start, RUNTIME_ADDRESSES.stop
 _NEWLINE, _SPACE, _ZERO, _NINE, _UPPER_A, _UPPER_Z, _LOWER_A, _SHARED = b"\n 09AZas"
@@ -250,9 +259,21 @@ def _has_runtime_type(descriptor: int) -> bool:
     return status[0] == _SOCKFS_MAGIC or status[0] == _ANON_INODE_FS_MAGIC
 
 
+@native
+def _is_ownerless(descriptor: int) -> int:
+    """Return 1 if the descriptor has no settings of F_SETOWN and F_SETSIG, or else 0."""
+    owner = Int32Array(allocate_on_stack(8))  # struct f_owner_ex
+    if call_system(_FCNTL, descriptor, _F_GETOWN_EX, owner, 0, 0, 0) or owner[1]:
+        return 0
+    return 0 if call_system(_FCNTL, descriptor, _F_GETSIG, 0, 0, 0, 0) else 1
+
+
 @callback
 def list_own_descriptors(path: int, first_runtime_number: int, buffer: int, numbers: Output) -> int:
-    """List /proc/self/fd, but no socket or anonymous inode from `first_runtime_number` on."""
+    """List /proc/self/fd, but no socket or anonymous inode from `first_runtime_number` on.
+
+    `numbers` gets two words for each: its number, and the result of `_is_ownerless`.
+    """
     directory = open_file(path)
     if directory < 0:
         return directory
@@ -266,6 +287,7 @@ def list_own_descriptors(path: int, first_runtime_number: int, buffer: int, numb
             is_listed = name[0] >= _ZERO and number != directory
             if is_listed and (number < first_runtime_number or not _has_runtime_type(number)):
                 _append_word(numbers, number)
+                _append_word(numbers, _is_ownerless(number))
             offset += LengthArray(buffer + offset + _RECORD_LENGTH_OFFSET)[0]
     close_descriptor(directory)
     return -_ENOBUFS if numbers.size > numbers.capacity else size
