@@ -1,11 +1,14 @@
 """No stop by the tracer shortens a transfer, fails a wait, or starts a timeout again."""
 
 import signal
+import socket
 import time
 
 import pytest
 
 from tests.namespaces.harness import wait_until
+from tideover.errors import RetryError
+from tideover.support.libc import Call
 
 TRANSFER_NAMES = ("write", "writev", "send", "sendmsg", "sendfile", "recv", "recvmsg")
 WAIT_NAMES = (
@@ -117,3 +120,17 @@ def test_handled_signal_still_interrupts_a_continued_wait(driver, disturbance):
     driver.wait_until_blocked(len(WAIT_NAMES) + 1)
     driver.write_line(int(signal.SIGUSR1))
     assert read_cases(driver, len(WAIT_NAMES)) == dict.fromkeys(WAIT_NAMES, "result -4")
+
+
+def test_capture_waits_for_a_connect_call_even_if_resets_are_permitted(driver):
+    """A restore would make it fail with EISCONN. The listener's full queue keeps it blocked."""
+    with socket.create_server(("127.0.0.1", 0), backlog=0) as server:
+        address = server.getsockname()
+        with socket.create_connection(address):
+            driver.start_expressions("import socket")
+            driver.write_line(f"bool(socket.create_connection({address}))")
+            driver.wait_until_in_call(Call.CONNECT)
+            driver.call("evaluate", "setattr(self._context, 'permits_connection_reset', True)")
+            driver.call("freeze")
+            with pytest.raises(RetryError, match="a TCP connection that is being opened"):
+                driver.call("capture")

@@ -1,6 +1,7 @@
 """TCP and UDP sockets. An outside service is not rolled back, so a cut waits until they close."""
 
 import contextlib
+import errno
 import select
 import socket
 import struct
@@ -16,6 +17,8 @@ from tideover.image.descriptors.sockets import (
 from tideover.image.errors import RestoreError
 from tideover.image.records import NetworkSocket
 from tideover.image.state import Restoration
+from tideover.support.libc import Call
+from tideover.tracing.tracee import ERESTARTSYS
 
 _LOOPBACK_ADDRESS = "127.0.0.1"
 _TCP_CLOSE, _TCP_LISTEN = 7, 10
@@ -41,8 +44,21 @@ def save_descriptions(
             state = _save_socket(connection)
         if not inspection.context.permits_connection_reset and (use := _describe_use(state)):
             raise RetryError(f"{item.label} has {use}")
+        if state.is_reset and _is_in_connect_call(item):  # Its restart would fail with EISCONN.
+            raise RetryError(f"{item.label} has a TCP connection that is being opened")
         states.append(state)
     return states
+
+
+def _is_in_connect_call(description: OpenDescription) -> bool:
+    """Return whether the freeze has interrupted a connect(2) of this socket in any thread."""
+    return any(
+        thread.registers.call_number == Call.CONNECT
+        and -thread.registers.result in (ERESTARTSYS, errno.EINTR)
+        and description.is_same_as(pid, thread.registers.get_int_argument(0))
+        for pid, process in description.owner.process.trees.processes.items()
+        for thread in process.threads.values()
+    )
 
 
 def _save_socket(connection: socket.socket) -> NetworkSocket:
