@@ -33,11 +33,12 @@ class PlannedCopy:
 
 
 class TrackableMapping(NamedTuple):
-    """Anonymous memory of small pages. `is_registered` says whether it has a userfaultfd."""
+    """Anonymous memory. It has a userfaultfd if `is_registered`, and may get huge pages or not."""
 
     start: int
     end: int
     is_registered: bool
+    has_huge_pages: bool
     runs: list[PageRun]
 
 

@@ -5,6 +5,7 @@ from tideover.native.structures import Array, Inline, Structure, get_size
 from tideover.support.call_numbers import Call
 
 IS_PROTECTABLE, IS_WRITTEN, IS_PRESENT, IS_SWAPPED = 1 << 0, 1 << 1, 1 << 3, 1 << 4
+IS_ZERO_PAGE, IS_HUGE = 1 << 5, 1 << 6
 IS_GUARD = 1 << 8  # From Linux 6.15 on.
 _IOCTL, _PAGEMAP_SCAN, _PM_SCAN_WP_MATCHING = int(Call.IOCTL), 0xC0606610, 1
 
@@ -37,7 +38,7 @@ class Regions(Array[Inline[Region]]):
 
 
 class RegionScan(Structure):
-    """Lists the present or swapped pages from `start` to `end` in parts of `capacity` regions.
+    """Lists the present or swapped pages from `start` to `end`, some `regions` at a time.
 
     Attributes:
         required_categories: A page must have these, or lack those in `inverted_categories`.
@@ -48,43 +49,49 @@ class RegionScan(Structure):
     start: int
     end: int
     regions: Regions
-    capacity: int
+    flags: int
     required_categories: int
     inverted_categories: int
     returned_categories: int
 
 
 _REQUEST_BYTES = get_size(_Request)
-REGION_BYTES, SCAN_BYTES = get_size(Region), get_size(RegionScan)
+_REGION_CAPACITY = 64
+REGIONS_BYTES, SCAN_BYTES = _REGION_CAPACITY * get_size(Region), get_size(RegionScan)
 
 
 @native
-def _initialize_request(request: _Request, start: int, end: int) -> None:
-    request.size, request.start, request.end = _REQUEST_BYTES, start, end
-    request.flags = request.walk_end = request.regions = request.region_capacity = 0
-    request.max_page_count = request.inverted_categories = request.required_categories = 0
-    request.any_categories, request.returned_categories = IS_PRESENT | IS_SWAPPED, 0
+def start_scan(scan: RegionScan, page_map: int, start: int, end: int, regions: int) -> None:
+    """Select every present or swapped page. `regions` has `REGIONS_BYTES`."""
+    scan.page_map, scan.start, scan.end, scan.regions = page_map, start, end, Regions(regions)
+    scan.flags = scan.required_categories = scan.inverted_categories = scan.returned_categories = 0
 
 
 @native
 def read_regions(scan: RegionScan) -> int:
     """Return the count of the next regions and advance `scan.start`, or return a negated error."""
     request = _Request(allocate_on_stack(_REQUEST_BYTES))
-    _initialize_request(request, scan.start, scan.end)
-    request.regions, request.region_capacity = scan.regions, scan.capacity
+    request.size, request.flags = _REQUEST_BYTES, scan.flags
+    request.start, request.end = scan.start, scan.end
+    request.walk_end = request.max_page_count = 0
+    request.regions, request.region_capacity = scan.regions, _REGION_CAPACITY
     request.required_categories = scan.required_categories
     request.inverted_categories = scan.inverted_categories
+    request.any_categories = IS_PRESENT | IS_SWAPPED
     request.returned_categories = scan.returned_categories
     count = call_system(_IOCTL, scan.page_map, _PAGEMAP_SCAN, request, 0, 0, 0)
-    if count >= 0:
-        scan.start = scan.regions[count - 1].end if count == scan.capacity else scan.end
+    scan.start = scan.regions[count - 1].end if count == _REGION_CAPACITY else scan.end
     return count
 
 
 @native
 def protect_pages(page_map: int, start: int, end: int) -> None:
-    """Clear `IS_WRITTEN` for the range's present or swapped pages, if they are protectable."""
-    request = _Request(allocate_on_stack(_REQUEST_BYTES))
-    _initialize_request(request, start, end)
-    request.flags, request.required_categories = _PM_SCAN_WP_MATCHING, IS_WRITTEN
-    call_system(_IOCTL, page_map, _PAGEMAP_SCAN, request, 0, 0, 0)
+    """Clear `IS_WRITTEN` for the range's present or swapped pages, if they are protectable.
+
+    Without an output of regions, the kernel would also mark pages that it has just reclaimed.
+    """
+    scan = RegionScan(allocate_on_stack(SCAN_BYTES))
+    start_scan(scan, page_map, start, end, allocate_on_stack(REGIONS_BYTES))
+    scan.flags, scan.required_categories = _PM_SCAN_WP_MATCHING, IS_WRITTEN
+    while scan.start < end:
+        read_regions(scan)

@@ -16,7 +16,14 @@ from tideover.native.structures import (
     get_size,
 )
 from tideover.paging.kernel.hashing import PAGE_BYTES
-from tideover.paging.kernel.page_map import IS_GUARD, SCAN_BYTES, Regions, RegionScan, read_regions
+from tideover.paging.kernel.page_map import (
+    IS_GUARD,
+    SCAN_BYTES,
+    Regions,
+    RegionScan,
+    read_regions,
+    start_scan,
+)
 from tideover.paging.kernel.system_calls import close_descriptor, open_file
 from tideover.support.address_space import RUNTIME_ADDRESSES
 from tideover.support.call_numbers import Call
@@ -34,7 +41,7 @@ _RESIDENT_KEY, _ANONYMOUS_KEY, _SWAP_KEY, _HUGE_KEY, _FLAGS_KEY = (
     int.from_bytes(key, "little")
     for key in (b"Rss:    ", b"Anonymou", b"Swap:   ", b"THPeligi", b"VmFlags:")
 )
-_KEY_BYTES, _REGION_CAPACITY = 8, 512
+_KEY_BYTES = 8
 # The last byte of an entry of the page map.
 _IS_PRESENT_OR_SWAPPED, _IS_FILE_PAGE, _IS_GUARD = 0xC0, 0x20, 0x04
 _SOCKFS_MAGIC, _ANON_INODE_FS_MAGIC, _STATFS_BYTES = 0x534F434B, 0x09041934, 120
@@ -128,9 +135,8 @@ def _append_range(ranges: Output, mapping: _Mapping, kind: int, start: int, end:
 def _scan_regions(page_map: int, mapping: _Mapping, regions: Regions, ranges: Output) -> int:
     """This needs Linux 6.15. Unlike a read of the page map, it looks at the page tables alone."""
     scan = RegionScan(allocate_on_stack(SCAN_BYTES))
-    scan.page_map, scan.start, scan.end = page_map, mapping.start, mapping.end
-    scan.regions, scan.capacity, scan.returned_categories = regions, _REGION_CAPACITY, IS_GUARD
-    scan.required_categories = scan.inverted_categories = 0
+    start_scan(scan, page_map, mapping.start, mapping.end, regions)
+    scan.returned_categories = IS_GUARD
     while scan.start < scan.end:
         count = read_regions(scan)
         if count < 0:
