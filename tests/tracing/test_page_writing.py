@@ -22,13 +22,13 @@ MAX_OTHER_COUNT = 400
 PROTECTED_BIT = 57  # Of an entry of the page map.
 
 
-def start_program(driver, page_count=PAGE_COUNT, set_up="", advice="NOHUGEPAGE"):
+def start_program(driver, page_count=PAGE_COUNT, set_up=""):
     """Return the address of its random pages, which follow as many untouched ones."""
     driver.start_expressions(f"""
         import ctypes, mmap, random, resource, threading, zlib
         size = {page_count * PAGE_BYTES}
         memory = mmap.mmap(-1, 2 * size, mmap.MAP_PRIVATE)
-        memory.madvise(mmap.MADV_{advice})
+        memory.madvise(mmap.MADV_NOHUGEPAGE)
         memory[size:] = random.Random(1).randbytes(size)
         address = ctypes.addressof(ctypes.c_char.from_buffer(memory)) + size
         libc, pointer = ctypes.CDLL(None, use_errno=True), ctypes.c_void_p
@@ -139,15 +139,11 @@ def count_protected_pages(driver, address):
     return sum(entry >> PROTECTED_BIT & 1 for entry in memoryview(entries).cast("Q"))
 
 
-def start_protected_program(driver, advice="NOHUGEPAGE"):
-    address = start_program(driver, advice=advice)
+def start_protected_program(driver):
+    address = start_program(driver)
     for _ in range(2):
         capture_range(driver, address)
-    unaligned_count = 0 if advice == "NOHUGEPAGE" else 1022
-    missing_count = PAGE_COUNT - count_protected_pages(driver, address)
-    assert (
-        missing_count <= unaligned_count if has_write_protection() else missing_count == PAGE_COUNT
-    )
+    assert count_protected_pages(driver, address) == PAGE_COUNT * has_write_protection()
     return address
 
 
@@ -183,10 +179,9 @@ WRITES = {
 }
 
 
-@pytest.mark.parametrize("advice", ["NOHUGEPAGE", "HUGEPAGE"])
 @pytest.mark.parametrize("name", WRITES)
-def test_capture_sees_each_kind_of_write_to_protected_pages(driver, name, advice):
-    address = start_protected_program(driver, advice)
+def test_capture_sees_each_kind_of_write_to_protected_pages(driver, name):
+    address = start_protected_program(driver)
     checksum = driver.evaluate("zlib.crc32(memory[size:])")
     for _ in range(2):
         driver.evaluate(WRITES[name])
@@ -210,19 +205,6 @@ def test_pages_that_change_are_not_protected(driver):
     driver.evaluate("write_pages(1000, 2000) or write_pages(3000, 4000, 10)")
     check_capture(driver, address)
     assert count_protected_pages(driver, address) == 2900 * has_write_protection()
-
-
-def test_huge_page_that_a_write_has_split_is_joined_again(driver):
-    def read_huge_kib():
-        (process,) = driver.list_ranks()
-        text = Path(f"/proc/{process.pid}/smaps_rollup").read_text()
-        return int(text.partition("AnonHugePages:")[2].split()[0])
-
-    address = start_protected_program(driver, "HUGEPAGE")
-    expected_kib = read_huge_kib()
-    driver.evaluate("write_pages(2000, 2001)")
-    check_capture(driver, address)
-    assert read_huge_kib() >= expected_kib
 
 
 def test_program_has_no_userfaultfd(driver):

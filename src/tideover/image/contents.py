@@ -33,12 +33,11 @@ class PlannedCopy:
 
 
 class TrackableMapping(NamedTuple):
-    """Anonymous memory. It has a userfaultfd if `is_registered`, and may get huge pages or not."""
+    """Anonymous memory of small pages. `is_registered` says whether it has a userfaultfd."""
 
     start: int
     end: int
     is_registered: bool
-    has_huge_pages: bool
     runs: list[PageRun]
 
 

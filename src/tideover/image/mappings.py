@@ -34,7 +34,7 @@ _REFUSED_FLAGS = {
     "ss": "a shadow stack",
     "sl": "sealed memory",
 }
-_REGISTERED, _HUGE_PAGES, _STACK = "uw", "1", "gd"  # The second is the value of THPeligible.
+_UNTRACKED_FLAGS = {"1", "gd"}  # The value of THPeligible, and a stack.
 _MIN_TRACKED_BYTES = 1 << 20
 _ANONYMOUS_NAME_PREFIX = b"[anon:"
 # The fields of /proc/PID/stat that precede and follow `brk` in `struct prctl_mm_map`.
@@ -127,13 +127,7 @@ class AddressSpaces:
                     inspected.section, inspected.process, private_ranges
                 )
                 if _is_trackable(mapping):
-                    item = TrackableMapping(
-                        area.start,
-                        area.end,
-                        _REGISTERED in mapping.flags,
-                        _HUGE_PAGES in mapping.flags,
-                        area.pages,
-                    )
+                    item = TrackableMapping(area.start, area.end, "uw" in mapping.flags, area.pages)
                     inspection.pages.memories[inspected.process].trackable_mappings.append(item)
             else:
                 area.pages = self._add_protected(inspected, private_ranges)
@@ -165,8 +159,9 @@ def _parse_area(line: bytes, label: str) -> tuple[procfs.Mapping, MemoryArea]:
 
 
 def _is_trackable(mapping: procfs.Mapping) -> bool:
+    """A write would split a protected huge page, which costs more than hashing it."""
     is_large = mapping.end - mapping.start >= _MIN_TRACKED_BYTES
-    return is_large and not mapping.inode and _STACK not in mapping.flags
+    return is_large and not mapping.inode and not mapping.flags & _UNTRACKED_FLAGS
 
 
 def _group_ranges(words: "array[int]") -> dict[int, _PageRanges]:

@@ -19,6 +19,7 @@ from tideover.image.write_tracking import CREATION_CALL, WriteTracker
 from tideover.native.structures import get_fields
 from tideover.paging.kernel import capture_writer
 from tideover.paging.kernel.capture_job import (
+    CLAIMED_PAGE_COUNT,
     RUN_WORD_COUNT,
     UNTRACKED,
     CaptureJob,
@@ -33,10 +34,9 @@ from tideover.tracing.queries import make_dumpable
 from tideover.tracing.stopped import StoppedProcess, StoppedThread, run_batches
 
 _BLOCK_PAGE_COUNT = 128  # A block that this process has read is hashed while it is in the L2 cache.
-_CLAIMED_PAGE_COUNT, _ALL_PAGE_COUNT = 4096, 1 << 40  # By one of several threads, and by the only.
-_MIN_SHARE_PAGE_COUNT = 2 * _CLAIMED_PAGE_COUNT  # Fewer do not pay for another thread.
+_MIN_SHARE_PAGE_COUNT = 2 * CLAIMED_PAGE_COUNT  # Fewer do not pay for another thread.
 _MAX_RUN_COUNT = MAX_DATA_BYTES // (8 * RUN_WORD_COUNT) // 4  # Tracked ranges add to the runs.
-_JOB_HEADER, _DESCRIPTORS = struct.Struct("7q"), struct.Struct("5i")
+_JOB_HEADER, _DESCRIPTORS = struct.Struct("6q"), struct.Struct("5i")
 _ERROR_FIELD = struct.Struct(f"{get_fields(CaptureJob)['error'][0]}xq")
 
 
@@ -175,28 +175,25 @@ class SectionWriter:
         runs, batch = _encode_runs(memory.runs, tracked_ranges[:_MAX_RUN_COUNT]), CallBatch()
         job_address = batch.add_data(bytes(_JOB_HEADER.size) + section.settings)
         path = batch.add_data(b"/proc/self/pagemap") if tracked_ranges else 0
-        claim_size = _CLAIMED_PAGE_COUNT if thread_count > 1 else _ALL_PAGE_COUNT
-        _JOB_HEADER.pack_into(batch.data, 0, 0, thread_count, 0, receiver, sender, claim_size, path)
+        _JOB_HEADER.pack_into(batch.data, 0, 0, thread_count, 0, receiver, sender, path)
         batch.add_function_call(
             write_own_pages, job_address, runs.tobytes(), len(runs) // RUN_WORD_COUNT
         )
         return batch
 
 
-def _encode_runs(
-    runs: list[PageRun], tracked_ranges: list[tuple[int, int, int, bool]]
-) -> "array[int]":
+def _encode_runs(runs: list[PageRun], tracked_ranges: list[tuple[int, int, int]]) -> "array[int]":
     """Split `runs` at the results of `WriteTracker.find_base_indices`, each of which is in one."""
     words, ranges = array("q"), tracked_ranges[::-1]
     for run in runs:
         index, end_index = run.first_page, run.first_page + run.page_count
         origin = run.offset - index * PAGE_BYTES
         while ranges and ranges[-1][0] < end_index:
-            first_index, page_count, *tracking = ranges.pop()
-            words.extend((origin + index * PAGE_BYTES, first_index - index, index, UNTRACKED, 0))
-            words.extend((origin + first_index * PAGE_BYTES, page_count, first_index, *tracking))
+            first_index, page_count, base_index = ranges.pop()
+            words.extend((origin + index * PAGE_BYTES, first_index - index, index, UNTRACKED))
+            words.extend((origin + first_index * PAGE_BYTES, page_count, first_index, base_index))
             index = first_index + page_count
-        words.extend((origin + index * PAGE_BYTES, end_index - index, index, UNTRACKED, 0))
+        words.extend((origin + index * PAGE_BYTES, end_index - index, index, UNTRACKED))
     return words
 
 

@@ -75,17 +75,14 @@ class WriteTracker:
 
     def find_base_indices(
         self, pid: int, memory: PlannedMemory, base_id: str | None
-    ) -> Iterator[tuple[int, int, int, bool]]:
-        """Yield in order the index, page count and base index of each range that can be skipped.
-
-        The last value says whether the range can have huge pages.
-        """
+    ) -> Iterator[tuple[int, int, int]]:
+        """Yield in order the index, page count and base index of each range that can be skipped."""
         process = self._processes.get(pid)
         if not process or process.section != memory.section:
             return
         if base_id is None or base_id != self._checkpoint_id:
             return
-        for run, has_huge_pages in _list_runs(memory):
+        for run in _list_runs(memory):
             end = run.offset + run.page_count * PAGE_SIZE
             position = bisect.bisect_right(process.runs, run.offset, key=_get_end)
             while position < len(process.runs) and (old := process.runs[position]).offset < end:
@@ -94,7 +91,6 @@ class WriteTracker:
                     run.first_page + (start - run.offset) // PAGE_SIZE,
                     (min(end, _get_end(old)) - start) // PAGE_SIZE,
                     old.first_page + (start - old.offset) // PAGE_SIZE,
-                    has_huge_pages,
                 )
 
     def record_capture(self, checkpoint_id: str, memories: dict[int, PlannedMemory]) -> None:
@@ -102,10 +98,7 @@ class WriteTracker:
         self._checkpoint_id = checkpoint_id
         for pid, process in list(self._processes.items()):
             if memory := memories.get(pid):
-                process.section, process.runs = (
-                    memory.section,
-                    [run for run, _ in _list_runs(memory)],
-                )
+                process.section, process.runs = memory.section, _list_runs(memory)
             else:
                 self._forget_process(pid)
 
@@ -115,14 +108,9 @@ class WriteTracker:
             os.close(process.descriptor)
 
 
-def _list_runs(memory: PlannedMemory) -> list[tuple[PageRun, bool]]:
-    """Return the runs that are worth tracking, each with its mapping's `has_huge_pages`."""
-    return [
-        (run, mapping.has_huge_pages)
-        for mapping in memory.trackable_mappings
-        for run in mapping.runs
-        if run.page_count >= MIN_PROTECTED_PAGE_COUNT
-    ]
+def _list_runs(memory: PlannedMemory) -> list[PageRun]:
+    runs = (run for mapping in memory.trackable_mappings for run in mapping.runs)
+    return [run for run in runs if run.page_count >= MIN_PROTECTED_PAGE_COUNT]
 
 
 def _get_end(run: PageRun) -> int:

@@ -19,7 +19,7 @@ from tideover.native.structures import (
     get_fields,
     get_size,
 )
-from tideover.paging.kernel.capture_tracking import Tracking, write_tracked_pages
+from tideover.paging.kernel.capture_tracking import write_tracked_pages
 from tideover.paging.kernel.capture_writer import (
     Writer,
     WriterDescriptors,
@@ -32,14 +32,13 @@ from tideover.paging.kernel.hashing import LINE_BYTES, PAGE_BYTES
 from tideover.paging.kernel.system_calls import close_descriptor, open_file
 from tideover.support.call_numbers import Call
 
-# A run has its address, its count of pages, its index in the section, its index in the base, and
-# whether it can have huge pages.
-RUN_WORD_COUNT, UNTRACKED = 5, -1
+CLAIMED_PAGE_COUNT = 4096  # By one thread at a time.
+# A run has its address, its count of pages, its index in the section, and its index in the base.
+RUN_WORD_COUNT, UNTRACKED = 4, -1
 _RECVMSG, _MSG_DONTWAIT, _EMFILE = int(Call.RECVMSG), int(socket.MSG_DONTWAIT), errno.EMFILE
 _DESCRIPTOR_COUNT, _CONTROL_HEADER_BYTES = len(get_fields(WriterDescriptors)), socket.CMSG_LEN(0)
 _CONTROL_BYTES = socket.CMSG_SPACE(4 * _DESCRIPTOR_COUNT)
 _WRITER_BYTES, _MESSAGE_BYTES = get_size(Writer), get_size(SocketMessage)
-_TRACKING_BYTES = get_size(Tracking)
 _BUFFER_BYTES = PAGE_BYTES + LINE_BYTES
 
 
@@ -47,7 +46,7 @@ class CaptureJob(Structure):
     """What the threads of one process share.
 
     Attributes:
-        claimed_count: How many pages of the runs the threads have claimed, `claim_size` at a time.
+        claimed_count: How many pages of the runs the threads have claimed.
         error: The negated error number of any thread.
         receiver: A socket with one message of `WriterDescriptors` for each thread.
         sender: Its peer. The last of `remaining_thread_count` closes both.
@@ -59,7 +58,6 @@ class CaptureJob(Structure):
     error: int
     receiver: int
     sender: int
-    claim_size: int
     page_map_path: int
     settings: Inline[WriterSettings]
 
@@ -85,15 +83,13 @@ def _receive_descriptors(receiver: int, control: int) -> int:
 def _write_claimed_pages(job: CaptureJob, writer: Writer, runs: Int64Array, run_count: int) -> None:
     """The claims count the pages of all runs in sequence."""
     start = end = run_start = 0
-    tracking = Tracking(allocate_on_stack(_TRACKING_BYTES))
-    tracking.page_map = open_file(job.page_map_path) if job.page_map_path else -1
+    page_map = open_file(job.page_map_path) if job.page_map_path else -1
     for offset in range(0, run_count * RUN_WORD_COUNT, RUN_WORD_COUNT):
-        run_end, tracking.shift = run_start + runs[offset + 1], runs[offset + 3] - runs[offset + 2]
-        tracking.has_huge_pages = runs[offset + 4]
+        run_end, shift = run_start + runs[offset + 1], runs[offset + 3] - runs[offset + 2]
         while not writer.error:
             if start == end:
-                start = add_atomically(job, job.claim_size)
-                end = start + job.claim_size
+                start = add_atomically(job, CLAIMED_PAGE_COUNT)
+                end = start + CLAIMED_PAGE_COUNT
             if start >= run_end:
                 break
             skipped_count, page_count = start - run_start, min(end, run_end) - start
@@ -104,10 +100,10 @@ def _write_claimed_pages(job: CaptureJob, writer: Writer, runs: Int64Array, run_
             if runs[offset + 3] == UNTRACKED:
                 write_pages(writer, address, page_count, index)
             else:
-                write_tracked_pages(writer, tracking, address, page_count, index)
+                write_tracked_pages(writer, page_map, address, page_count, index, shift)
             start += page_count
         run_start = run_end
-    close_descriptor(tracking.page_map)
+    close_descriptor(page_map)
 
 
 @callback

@@ -5,7 +5,6 @@ from tideover.native.structures import Array, Inline, Structure, get_size
 from tideover.support.call_numbers import Call
 
 IS_PROTECTABLE, IS_WRITTEN, IS_PRESENT, IS_SWAPPED = 1 << 0, 1 << 1, 1 << 3, 1 << 4
-IS_ZERO_PAGE, IS_HUGE = 1 << 5, 1 << 6
 IS_GUARD = 1 << 8  # From Linux 6.15 on.
 _IOCTL, _PAGEMAP_SCAN, _PM_SCAN_WP_MATCHING = int(Call.IOCTL), 0xC0606610, 1
 
