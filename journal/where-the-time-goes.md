@@ -70,7 +70,7 @@ The machines mostly wait, and the tail is long where they do not.
 6. A machine's memory peaked at 8.7 times its state.
 7. Nothing broke at 3,072 ranks. The runtime's own work at the start took 4 s per node, in a capture.
 
-The outputs of the 3,072 ranks and of the flushing job equal `mpiexec`'s. The large job's printed diagnostics do too; its reference's file was deleted by mistake. `tideover check` found no violation.
+The values in all three jobs' outputs equal `mpiexec`'s. The large job's reference file was deleted by mistake, so the second run's served. `tideover check` found no violation.
 
 ### What failed in the measuring
 
@@ -79,3 +79,68 @@ The outputs of the 3,072 ranks and of the flushing job equal `mpiexec`'s. The la
 - MPICH polls, so with 48 ranks on 8 cores it needs 31 s for its first step on three machines. The job of 3,072 ranks has no reference time.
 - The software check refused equal machines: a file above 128 MiB is compared by its time. The runs use `--ignore-check software`.
 - The flushing job's event log was lost with its machines.
+
+## Changes to the start and the finish
+
+| Problem | Change | Its own gain (measured) |
+|---|---|---|
+| At the finish, each of N nodes read N manifests and their segments | The first group combines them into one record. Polls slow down with N, and a file's chunks are read four ahead. | 625 to 351 requests at 8 nodes. At 64, 63 s became 4.4 s, and 37 s became 3.2 s, on faster machines. |
+| All nodes load a library at the same moment, and each uploaded it | Above four groups, the first to claim a span records it. The others wait for up to 2 s. | 3,675 to 2,422 requests at 8 nodes, with 56 libraries outside `/usr`. Not measured at 64. |
+| `tideover run` started its fork server after the checks | It starts first, and gets its settings later. | Start and finish of 8 ranks add 2.72 s (2.54 to 2.94) instead of 3.09 (2.99 to 3.50), in five alternating pairs on a quiet machine. |
+
+## Second run: commit `5c9a1186`
+
+The question: do the page store, the capture and restore in the ranks, shadows, packs and the combined record move the last machines, or only the typical one?
+
+**These machines were faster, so compare each figure with its limit, not with the first run's.** They computed 1.4 times as fast, the link carried 308 MB/s (121 to 462), T was 7.9 s,
+and the worst machine lost 27% to the hypervisor. The faults and the checkpoint interval of 60 s were scaled to the shorter job. The lost node happened to be the coordinator.
+The last column is the last machine over the limit, in the first run and in this one.
+
+| Phase | Limit | 50% | 90% | Last | Model | Runtime | Sending | Waiting, and for what | Why the last were last | Over the limit |
+|---|---|---|---|---|---|---|---|---|---|---|
+| **The job** | **52** | 269 | 269 | **269**; `mpiexec`: **146** | | | | | The rows below | 9.4; 5.2 |
+| Start: the agents | 0.3 | 4.0 | 4.4 | 4.6 | 0% | 5% | 1% | 94%: the store | A machine of half the speed | 22; 15 |
+| Start: the first step | 14.1, `mpiexec`'s | | | 28.0 | 6% | 10% | 2% | 82%: the store for 8 s, then other ranks | All wait | 2.0; 2.0 |
+| A step's computing | | 0.74 | 0.83 | 1.44 | | | | | That machine | |
+| A step | 1.4 | | | 2.85; `mpiexec`: 3.34, or 3.15 without its first | 24% | 0% | 3% | 73%: other ranks | That machine | 3.5; 2.0 |
+| Cut | 0.01 | 1.0 | 1.0 | 1.1 | 17% | 0% | 5% | 78%: a step boundary; the ranks run on | All at once | |
+| Capture, the first whole one | 0.085 | 0.26 | 0.48 | 0.75 | 1% | 8% | 3% | 88%: frozen, or for frozen ranks | A machine of 0.7 times the speed | 130; 8.8 |
+| A later one | 0.085 | 0.22 | 0.27 | 0.35 | 1% | 5% | 3% | 91%: the same | The machine of half the speed | 60; 4.1 |
+| Replication | 7.9 | 8.4 | 17.2 | 28.4 | 14% | 6% | 9% | 71%: ranks, and the slow links | A second bundle; the next time, a link of half the rate | 5.7; 3.6 |
+| Commit, from the cut | 8.0 | | | 29.7 | 16% | 5% | 7% | 73%: the last copy | All at once | 6.2; 3.7 |
+| Flush of 21 GB, stored as 2.1 | 6.8 | 7.6 | 10.7 | 11.4 | 1% | 0% | 6% | 93%: ranks, and their turn | 17% stolen | 1.3; 1.7 |
+| Takeover without a whole commit: the hold | 0; 7.9 for a full copy | | | 11.3 | 0% | 8% | 18% | 73% of the target: the link | The target: capture 0.2, copy 9.2, restore 1.8 | 2.4 T; 1.4 T |
+| Takeover after one: the hold | The same | | | 6.5 | 0% | 2% | 14% | 84% of the target: the link | The target: copy 6.1, restore 0.1 | 1.6 T; 0.8 T |
+| Recovery: the detection | 7.5, for a coordinator | | | 7.9 | 4% | 4% | 12% | 80%: the lost node | All at once | 1.0; 1.1 |
+| Recovery: the load | 0.085 | 0.41 | 1.05 | 2.5 | 2% | 2% | 18% | 78%: the replacement | It had fetched most pages during the detection. The job then repeated 61 s. | 21.5 s; 2.5 s |
+| Finish | 11.7, `mpiexec`'s | 32.3 | 32.4 | 32.5 | 3% | 0% | 3% | 93%: ROMS's output and last collectives for 26 s, then the store | All at once | 6.5; 2.8 |
+| 64 x 48: capture of 2.1 GB, the first; a later one | 0.07 | 2.3; 0.41 | 2.6; 0.47 | 2.9; 0.71 | 0% | 24%; 8% | 1% | 74%; 90%: frozen | | 140; 42 and 10 |
+| 64 x 48: the first step; the finish | | | | 27; 24 | | | | The same causes | | |
+
+| Single requests | Count | Median | Slowest 1% |
+|---|---|---|---|
+| A round trip between two machines | | 0.0014 | 0.0041 |
+| The append of a record | 7 | 0.020 | 0.59 |
+| A node's freeze and capture | 128 | 0.26 | 0.69 |
+| A bundle's first copy | 128 | 8.1 | 28.4 |
+| A bundle's upload | 64 | 2.1 | 5.1 |
+| A step; under `mpiexec` | 36 | 3.3; 3.2 | 70; 9.9 |
+
+The values in all three jobs' outputs equal `mpiexec`'s, and `tideover check` found no violation. The reference ran without huge pages, and the job with them.
+
+## What stands in the way
+
+Of the 123 s that the job took longer than `mpiexec`'s, about 70 are the one silent loss, 21 the finish, 18 the two holds and 14 the start.
+
+1. **The tail of replication.** The typical copy is now at its limit, and the last takes 3.4 times as long. It sets the age of the newest commit, and steps take 4.3 s instead of 2.8 beside it.
+   Spreading a bundle over several holders would remove a slow receiver and the second bundle from the tail. Nothing but fewer bytes helps a slow source.
+2. **No shadow ran in either takeover,** although the second had a commit and a notice of 15 T. The event log does not say why. So the holds were 0.8 and 1.4 T against a target of 0.1, and shadows are unmeasured on separate machines.
+3. **Memory.** The median machine peaked at 23.5 GB, 9.6 times its state, and the fullest at 29.7 of 32 GB. The default cache takes what the ranks leave, and each agent spent 39 CPU s on clearing pages. These runs do not show the least memory that suffices.
+4. **ROMS's last collectives** took 16 s against MPICH's 8, and 44 against 15 in the first run. The cause is not known.
+5. **The file server's one interpreter** answers about 45 requests per node before the job starts, and then each node's input records: 8 s at 64 nodes. Records could come from a peer instead.
+6. **The first capture of 48 ranks** freezes them for 2.9 s.
+
+## The scaled lab with a model
+
+`benchmarks.model_time_lost` runs the scaled lab on an unmodified model, and compares its NetCDF values. It has only been tried: ROMS on 2 x 2 ranks for a minute, with one silent loss, on a machine at a load of about 50.
+Three pairs had equal values, and lost 30%, 1% and 23% by their wall times, of which the start and the loss are 12 to 18 s. A figure for the target needs a quiet machine and about 15 minutes a run.

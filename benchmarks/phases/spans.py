@@ -85,7 +85,10 @@ class JobHistory:
         for entry in self.select(history.Captured):
             if entry.pause_seconds:
                 captures[entry.checkpoint_id].append(entry)
+        group_count = max(map(len, captures.values()), default=0)
         for checkpoint_id, entries in captures.items():
+            if len(entries) < group_count and all(entry.is_hold for entry in entries):
+                continue  # A takeover's switch captures only the groups that move.
             start_time = self.find_phase_start("snapshot", entries[0].time)
             frozen = {get_machine_name(e.node_id): e.time - e.pause_seconds for e in entries}
             yield Span("cut", start_time, frozen, checkpoint_id)
@@ -115,6 +118,10 @@ class JobHistory:
             end_times = map_times(self.list_resumes(hold_time, move.step))
             end_times = end_times or {get_machine_name(move.target_id): move.time}
             yield Span("takeover, from the notice", notice.time, end_times, label)
+            for start in self.select(history.ShadowStarted, notice.time, node_id=move.target_id):
+                if ends := self.select(history.ShadowEnded, start.time, node_id=move.target_id):
+                    problem = ends[0].problem or ""
+                    yield Span("takeover, the shadow", start.time, map_times(ends[:1]), problem)
             yield Span("takeover, the hold", hold_time, end_times, label)
 
     def list_resumes(self, after, step):
