@@ -134,10 +134,11 @@ reclaim and a kill. d is 0.5. Measured, one run each, all with the right digest:
 | 1.6, disk | 200 MiB | Flushes in packs | 989 to 1,017 | 1.54 to 1.59 | 2 | 0.26; 1.3 |
 | 1.6, disk | 400 MiB | Room for the flush's buffers | 992 to 1,019 | 1.15 to 1.20 | 0 | 0.15; 1.2 |
 | 3.8, no disk, static pages that compress | 200 MiB | Whole flushes | 2,032 to 2,077 | 3.56 to 3.65 | 0 | 0.13; 0.65 |
+| The same | 400 MiB | Room for the flush's buffers | 2,003 to 2,089 | 3.12 to 3.28 | 0 | 0.10; 0.79 |
 
 The times are medians, and the worst commit took 7 s: all nodes shared one disk of 650 MB/s. At this
-size the fixed part is large, and the third row's peak is 2.0 states in all. It would be 1% of 40 GB.
-In the last row some flushes were abandoned to make room. What fits is limited by the cache's budget,
+size the fixed part is large, and the peaks are 2.0 and 4.1 states in all. It would be 1% of 40 GB.
+Without a disk, some copies were refused at first, and the earlier run abandoned flushes. What fits is limited by the cache's budget,
 so these rows show that the job works within the limit, and not what it needs at least.
 
 What failed:
