@@ -186,3 +186,8 @@ takes those over. On a real link the commit waits for the link: 20 GB at 25 Gbit
 
 The index and 48 streams were not measured on 48 cores. Each step from the capture to the first page
 waits up to a scheduler tick for a busy core, about 50 ms in all, which matters only for small states.
+
+With ample memory the store is not frugal. Under ROMS, machines of 32 GB peaked at 23.5 GB for 2.4 GB
+of state ([where the time goes](where-the-time-goes.md)), and each agent spent 39 s clearing pages. The
+memory file keeps its peak size within the budget, and it holds free slots for a whole capture beside
+the bundles of flushes and second replicas. How much each of those contributed was not measured.
