@@ -145,7 +145,7 @@ def test_measured_costs_and_rates_follow_another_size():
     measured = {"node_count": 4, "state_bytes": 10**6, "restore_seconds": 0.2}
     measured["reclaim_interval_seconds"] = 100
     inputs, origins = combine_inputs({"node_count": 8, "state_bytes": 40 * 10**9}, measured)
-    assert inputs.restore_seconds == pytest.approx(0.2 + 1.8, rel=0.01)
+    assert inputs.restore_seconds == pytest.approx(0.2 + 2.64, rel=0.01)
     assert inputs.reclaim_interval_seconds == 50
     assert [origins[name] for name in ("node_count", "restore_seconds", "step_seconds")] == [
         *("option", "measured", "default")

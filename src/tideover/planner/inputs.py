@@ -13,12 +13,11 @@ Origin = Literal["default", "measured", "option", "trace"]
 
 LAB_NODE_COUNT = 64
 LAB_SECONDS_PER_RECLAIM = 2400.0
-# The default costs are assumptions, in units of one copy of a node's state. docs/performance.md
-# has measured ones, of small nodes.
+# The default costs are those of docs/performance.md with 32 ranks, in copies of a node's state.
 NODE_COPY_BYTES_PER_SECOND = 40e9 / 1.2
-PAUSE_COPIES = 2.0
-REPLICATION_COPIES = 3.0
-RESTORE_COPIES = 1.5
+PAUSE_COPIES = 0.85
+REPLICATION_COPIES = 2.5  # If every page changes.
+RESTORE_COPIES = 2.2
 CONTROL_SECONDS = 0.05
 # The growth of a takeover's stall with the node count.
 CONTROL_SECONDS_PER_NODE = 0.00056
@@ -82,13 +81,15 @@ class Inputs(msgspec.Struct, frozen=True, kw_only=True):
     storage_price: float = _PRICES.gigabyte_month
 
 
-def compute_default_costs(node_count: int, state_bytes: int) -> dict[str, float]:
+def compute_default_costs(
+    node_count: int, state_bytes: int, changed_share: float
+) -> dict[str, float]:
     """Return the fields of `Inputs` that grow with the state or the fleet."""
     control_seconds = CONTROL_SECONDS + node_count * CONTROL_SECONDS_PER_NODE
     copy_seconds = state_bytes / NODE_COPY_BYTES_PER_SECOND
     return {
         "pause_seconds": CONTROL_SECONDS + PAUSE_COPIES * copy_seconds,
-        "replication_seconds": REPLICATION_COPIES * copy_seconds,
+        "replication_seconds": REPLICATION_COPIES * changed_share * copy_seconds,
         "restore_seconds": control_seconds + RESTORE_COPIES * copy_seconds,
     }
 
@@ -105,7 +106,8 @@ def combine_inputs(
     base = {**defaults, **measured}
     values = {**base, **options}
     costs, base_costs = (
-        compute_default_costs(item["node_count"], item["state_bytes"]) for item in (values, base)
+        compute_default_costs(item["node_count"], item["state_bytes"], item["changed_share"])
+        for item in (values, base)
     )
     for name in costs.keys() & measured.keys():
         proportional_seconds = measured[name] * min(1.0, costs[name] / base_costs[name])
