@@ -54,6 +54,13 @@ def test_second_launcher_is_refused_before_fresh_deletes(run_command):
     assert store.list_keys("") == keys
 
 
+def test_launch_directory_that_the_sandbox_replaces_is_refused(run_command, monkeypatch, tmp_path):
+    monkeypatch.chdir("/dev/shm")
+    result = run_command("run", "--store", str(tmp_path / "store"), "-n", "1", "true")
+    assert result.returncode == 1
+    assert "/dev/shm cannot be the launch directory" in result.stderr
+
+
 def test_status_finds_the_only_job(run_command):
     assert "holds no job" in run_command("status").stderr
     create_finished_job("first")

@@ -15,6 +15,7 @@ from tideover.errors import ConfigurationError
 from tideover.forwarding.build import build_libraries as build_forwarding_libraries
 from tideover.mpi.service import build_libraries
 from tideover.sandbox.machine import check_machine
+from tideover.sandbox.settings import SPECIAL_DIRECTORIES, is_below_any
 from tideover.supervisor.messages import RankCommand
 from tideover.support.job_token import get_default_token_file
 
@@ -42,6 +43,13 @@ def create_program(options: JobOptions) -> Program:
     for directory in options.job_directories or ():
         if not directory.is_dir():
             raise ConfigurationError(f"--job-directory {directory} is not a directory")
+    job_directories = tuple(map(os.path.realpath, options.job_directories or ()))
+    for path in (os.getcwd(), *job_directories):
+        if is_below_any(path, SPECIAL_DIRECTORIES):
+            raise ConfigurationError(
+                f"{path} cannot be the launch directory or a --job-directory, since the ranks "
+                f"have their own {', '.join(SPECIAL_DIRECTORIES)}; use another directory"
+            )
     if problems := check_machine():
         raise ConfigurationError("\n".join(problem.describe() for problem in problems))
     build_libraries()
@@ -57,7 +65,7 @@ def create_program(options: JobOptions) -> Program:
             for item, text in zip(commands, further, strict=True)
         ),
         launch_directory=os.getcwd(),
-        job_directories=tuple(map(os.path.realpath, options.job_directories or ())),
+        job_directories=job_directories,
         secret_paths=_list_secret_paths(options.token_file),
         passed_variables=tuple(item for item in exported if "=" not in item),
         may_reset_connections=options.may_reset_connections,
