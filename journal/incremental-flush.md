@@ -86,6 +86,9 @@ The old restore read the page cache that its own flush had filled, and the new o
 
 I expected the finish to upload images. It does not: the last commit has no process, only the tables of files, the chunks that the store
 lacks, and 2.3 MB of the sandbox's libraries for each group. For MITgcm it was stored 0.5 s before the output was. A running flush is abandoned.
+Under `--flush-bandwidth` it still delayed the last one, through the time that its four streams had reserved. A cancellation now returns
+that time: at 50 MB/s the stencil ends 0.95 to 1.16 s after its last step instead of 2.23 s (three runs, and one).
+One of the two new runs above ended after 2.25 s instead of 0.6 s. Four more, of which two ended during a flush, took 0.68 to 1.02 s, so I do not know the cause.
 
 The return of `job.run` waits for a whole checkpoint, and most of that time was the slow start. From the last step to the return,
 four ranks, no earlier flush, three runs each:
@@ -104,7 +107,8 @@ the others. No writer is left then. If one of the tables cannot be read, it keep
 
 - The return uploads the whole image, not only the pages of the state. A checkpoint without the others could not be restored, and would
   be a new kind of commit. It costs the 46 MB above, and a model's temporaries.
-- S3 and the file server keep the slow start: about 1.5 s for the first GB of a bundle.
+- S3 and the file server keep the slow start: about 1.5 s for the first GB of a bundle. With MinIO on the same four cores, 500 MB took 2.7 and
+  3.0 s and the third flush, of 260 MB, 2.6 s, at 3.2 to 4.6 CPU s per GB in the agent (one run). That is far from the limit, and not profiled.
 - A reused pack's table and size are checked, but not its pages. Damage at rest stays in every second checkpoint, until a restore finds it.
 - The pieces have 24 bytes for each page, and are uploaded whole.
 - A job that can be resumed still keeps every chunk that it has ever written.

@@ -12,11 +12,12 @@ import pytest
 from tests.agent import caches
 from tideover.agent.cache.buffers import get_capacity
 from tideover.agent.cache.spill import spill_bundle
-from tideover.agent.cache.store_transfer import StoreFetch, Upload
+from tideover.agent.cache.store_transfer import StoreFetch, TransferCancelledError, Upload
 from tideover.errors import CorruptDataError, StoreError
 from tideover.store.digests import PART_BYTES
 from tideover.store.location import open_store
 from tideover.store.throttle import TokenBucket
+from tideover.support.tasks import run_in_thread
 
 KEY = ("1-0-5", 0)
 PIECES = [random.Random(size).randbytes(size) for size in (2 * PART_BYTES + 11, 1000)]
@@ -183,6 +184,23 @@ def test_paced_upload_of_small_pieces_ends_after_their_time(tmp_path):
         assert bucket.get_backlog_seconds() == 0
 
     context, bucket = create_context(tmp_path), TokenBucket(sum(map(len, PIECES)) / 0.3)
+    asyncio.run(run())
+
+
+def test_cancelled_upload_returns_the_bandwidth_of_its_waiting_parts(tmp_path):
+    async def run():
+        upload = Upload(context, await capture_bundle(context.cache), bucket)
+        task = asyncio.create_task(upload.run())
+        while bucket.get_backlog_seconds() <= 1000:
+            await asyncio.sleep(0.01)
+        upload.cancel()
+        assert 900 < bucket.get_backlog_seconds() <= 1000
+        with pytest.raises(TransferCancelledError):
+            await task
+
+    context, bucket = create_context(tmp_path), TokenBucket(1000)
+    context.call_store = run_in_thread
+    bucket.reserve(1000 * 1000)
     asyncio.run(run())
 
 

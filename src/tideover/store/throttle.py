@@ -55,6 +55,11 @@ class TokenBucket:
             self._schedule_end_time = start_time + byte_count / bytes_per_second
             return max(0.0, self._schedule_end_time - now)
 
+    def refund(self, byte_count: int) -> None:
+        """Give later calls the time of reserved bytes that will not be sent."""
+        with self._lock:
+            self._schedule_end_time -= byte_count / (self._bytes_per_second or math.inf)
+
     def rescale(self, bytes_per_second: float | None) -> None:
         """Set the limit, and apply it to the bytes that are already reserved too."""
         with self._lock:

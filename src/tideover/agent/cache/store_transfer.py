@@ -201,11 +201,14 @@ class Upload:
         self._flush_bucket = flush_bucket
         self._window = UploadWindow(lambda: self._checkpoints.write_probe(bundle.key))
         self._cpus: list[int] = []
-        self._is_cancelled = False
+        self._cancellation, self._lock = threading.Event(), threading.Lock()
+        self._waiting_bytes = 0
 
     def cancel(self) -> None:
-        """Make `run` raise `TransferCancelledError` soon."""
-        self._is_cancelled = True
+        """Make `run` raise `TransferCancelledError` soon. The next upload gets its reservations."""
+        with self._lock:
+            self._cancellation.set()
+            self._flush_bucket.refund(self._waiting_bytes)
 
     async def run(self) -> None:
         """Return when the bundle is durable."""
@@ -301,20 +304,29 @@ class Upload:
             """Wait for the start of a whole part's time, since a client sends only whole parts."""
             nonlocal offset
             self._check_cancellation()
-            start_seconds = 0.0
             if (part_offset := round_up(offset, PART_SIZE)) < offset + byte_count:
                 part_bytes = min(PART_SIZE, object_bytes - part_offset)
                 if (rate := self._flush_bucket.bytes_per_second) is not None:
-                    start_seconds = self._flush_bucket.reserve(part_bytes) - part_bytes / rate
+                    self._wait_for_part(part_bytes, rate)
                 elif self._context.store.queues_parts:
                     self._window.admit(part_bytes)
             self._context.cache.cores.rotate_thread(self._cpus)
-            time.sleep(max(start_seconds, self._context.outbound.reserve(byte_count)))
+            time.sleep(self._context.outbound.reserve(byte_count))
             offset += byte_count
             self.meter.add_bytes(byte_count, time.monotonic())
 
         self._check_cancellation()
         return pace
+
+    def _wait_for_part(self, byte_count: int, bytes_per_second: float) -> None:
+        with self._lock:
+            self._check_cancellation()
+            seconds = self._flush_bucket.reserve(byte_count) - byte_count / bytes_per_second
+            self._waiting_bytes += byte_count
+        self._cancellation.wait(max(0.0, seconds))
+        with self._lock:
+            self._waiting_bytes -= byte_count
+            self._check_cancellation()
 
     def _write_index(self, entries: list[PieceEntry]) -> None:
         self._check_cancellation()
@@ -323,5 +335,5 @@ class Upload:
         self._checkpoints.write_index(self._bundle.key, entries)
 
     def _check_cancellation(self) -> None:
-        if self._is_cancelled:
+        if self._cancellation.is_set():
             raise TransferCancelledError
