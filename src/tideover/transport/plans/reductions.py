@@ -124,10 +124,10 @@ class _Reduction:
 def plan_allreduce(topology: Topology, size: int, radix: int) -> PlanBuilder:
     reduction = _Reduction(topology, size)
     builder, index = reduction.builder, reduction.slice_index
-    is_flat = topology.is_one_run and reduction.slice_count == 1
-    if is_flat and topology.size <= _MAX_FLAT_COUNT:
-        bounds = range(topology.size + 1)
-        (result,) = reduction.exchange(bounds, topology.rank, _MAX_FLAT_COUNT, [0], 0)
+    if topology.is_one_run and reduction.slice_count == 1:
+        # On 32 ranks, doubling takes half the time of a tree and its broadcast.
+        radix = _MAX_FLAT_COUNT if topology.size <= _MAX_FLAT_COUNT else 2
+        (result,) = reduction.exchange(range(topology.size + 1), topology.rank, radix, [0], 0)
         builder.move(builder.outputs[0], result)
         return builder
     values = reduction.collect_run()
