@@ -14,6 +14,17 @@ batches in one run, in microseconds, and runs differ by about 10%. The sender ch
 | The next cell is prefetched for writing | `Sendrecv`, 512 B | 1.2 to 1.5 | 1.00 | 0.84 |
 | A wait spins on the rings alone, and a receive prefetches its slot | `Sendrecv`, 8 B | 0.9 to 1.3 | 0.59 | 0.56 to 0.64: no gain shown |
 
+On 32 ranks of one node, recursive doubling took a `Barrier` from 5.5 to 2.5 us (radix 4: 2.7; MPICH: 2.0). In that single run, over MPICH's time:
+
+| Bytes | 8 | 512 | 4 K | 64 K | 256 K | 1 M |
+|---|---|---|---|---|---|---|
+| `Sendrecv` | 0.71 | 0.63 | 0.55 | 0.79 | 1.41 | 0.95 |
+| `Allreduce` | 1.11 | 1.69 | 1.34 | 0.93 | 1.09 | 1.34 |
+| `Bcast` | 0.92 | 5.5 | 0.76 | 0.76 | 0.82 | 0.66 |
+| `Alltoall` | 0.67 | 0.66 | 0.85 | 0.99 | 1.13 | 0.68 |
+
+The `Bcast` of 512 bytes was not repeated or explained.
+
 Non-temporal stores had won between the dies of an EPYC ([engine](engine.md)), so they stay there. That was not measured again.
 LLVM vectorises no loop of the native code, since every address is an integer. The sums therefore use a primitive.
 

@@ -31,6 +31,26 @@ if the writer's virtual CPU halts meanwhile. A write to a local disk takes 2 to 
 The deferral is exact because it has no thread and no timer. It lives inside the event loop's `select`, which applies the writes before it returns.
 The writes run through the ordinary handler, and keep their own time.
 
+## Results
+
+At equal page sizes, in turns, with 95% intervals. The control, MPICH against itself, gave 1.01 (0.99 to 1.04) in the first series and 0.96 (0.90 to 1.01) in this one.
+So these figures do not resolve a few percent. The load was 30 to 100.
+
+| Model | One node | Two nodes |
+|---|---|---|
+| MITgcm, 31 x 31 | 1.07 (1.00 to 1.12); 1.06 in two earlier runs | 0.86 (0.81 to 0.92) |
+| MITgcm, 120 x 120 | 1.01 (0.98 to 1.04) | |
+| ROMS | 1.03 (0.99 to 1.07); 1.04 and 1.10 earlier | 0.97 (0.91 to 1.04) |
+| MOM6 | 0.96 (0.93 to 0.99) | 0.72 (0.58 to 0.79), on contended cores |
+| FESOM2, 2 ranks | 1.02 (0.99 to 1.05) | 0.97 (0.87 to 1.08) |
+
+Debian's LAMMPS, which nothing was tuned to, took 2.15 s against 2.24 s under Open MPI in one run, with equal printed energies.
+MITgcm on 32 ranks of one node is **not resolved**: two single pairs of short whole runs gave 0.72 and 2.08, and MPICH's own step differed by 2.5 times between them.
+Both include the final output, which 32 ranks write through one interpreter.
+
+What stands in the way: MITgcm without its log takes 1.00 (0.97 to 1.04), so the rest is still its writes. One server answers the ranks in turn, and the trace shows
+30 to 50 us for each wake-up of a halted virtual CPU. That grows with the ranks of a node. Only a server on each core would avoid it.
+
 ## Not built
 
 | Option | Why not |
@@ -45,4 +65,6 @@ The writes run through the ordinary handler, and keep their own time.
 
 - seccomp, `LD_AUDIT`, the CPU clocks and cache misses of the engine together stay within the 2% of the run without a log.
 - The hashing and the upload of ROMS's output looked expensive in a trace. They had a tenth of the CPU time of the small requests.
-- Turns hide work that a timer starts, such as uploads and batches of lines, since overdue timers fire before a turn. Whole runs must confirm them.
+- Turns hide work that a timer starts, such as uploads and batches of lines, since overdue timers fire before a turn. Whole runs must confirm them, and have not yet: `perf` shows the interpreters at 1.1% of MOM6's cores instead of 7%.
+- Ratios of 2 to 3.6 on a loaded machine looked like an effect of huge pages, and then of `SCHED_BATCH`. The cause was a permanent nice value on the ranks' autogroups:
+  a test loop took 473 us with it, 130 without, and 107 to 163 under MPICH.
