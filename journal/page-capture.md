@@ -25,7 +25,7 @@ A capture has to read the pages that may have changed, and write those that have
 | Hash all, copy the changed | (1 + d) / 2 = 0.75 by bytes; measured 0.60, since reads are cheaper than writes | 0.70 for the reads alone; 0.89; 1.01 with d = 1 |
 | Read only the changed | d = 0.5 by bytes; measured 0.43 | 0.53 of CPU time |
 
-So hashing everything cannot leave room for the fixed costs within 0.7 copies. That needs write protection.
+So hashing everything cannot leave room for the fixed costs within 0.7 copies. That would need write protection, which is not transparent.
 
 ## The design
 
@@ -39,9 +39,8 @@ So hashing everything cannot leave room for the fixed costs within 0.7 copies. T
    The copy is in the L1 cache, and is streamed out while the next page is read.
 4. **"Changed" is decided against the digests of the pinned base,** by position. One digest in eight is indexed, to find the new position after the layout has shifted.
    No address is needed, so a loaded bundle and files serve as well. A miss only costs a copy, which the store removes later.
-5. **Write protection** (`image/write_tracking.py`). A run of 32 or more pages that has stayed equal for an interval gets userfaultfd's asynchronous protection.
-   The next capture takes the digests of unwritten pages from the base, but only if the base is this supervisor's last capture. The agent verifies the base's tables
-   before it announces the new bundle. The kernel needs Linux 6.7; without it, or without the permission, every page is hashed.
+
+Write protection of static pages was built, measured and removed; see below.
 
 ## Each change's own gain
 
@@ -49,7 +48,7 @@ So hashing everything cannot leave room for the fixed costs within 0.7 copies. T
 |---|---|---|---|
 | The native pass in the ranks, copying all pages | 281 to 349 ms | 36 to 52 ms | Xeon, 2 ranks of a node |
 | Only the changed pages, into huge pages of the store | 36 to 52 ms | 29 to 33 ms | the same |
-| Write protection, with pages of 4 KiB | 71, 75, 76 ms | 49, 52, 54 ms | EPYC, 2 x 16 ranks; a copy takes 120 ms |
+| Write protection, with pages of 4 KiB (removed) | 71, 75, 76 ms | 49, 52, 54 ms | EPYC, 2 x 16 ranks; a copy takes 120 ms |
 | | 24, 26, 27 ms | 15, 16, 20 ms | EPYC, 4 x 2 ranks; 32 to 46 ms |
 | Ranks stay bound while they are frozen | 22 to 40 ms | 21 to 24 ms | Xeon |
 | One batch for each thread, native scans, cached mappings, no quadratic step | 16 ms | 3.5 ms | Xeon, the supervisor's CPU time per rank, all phases |
@@ -70,7 +69,7 @@ The loop's variants, in C on the Xeon, for 256 MiB on each of 4 cores (`memcpy`:
 ## Results
 
 `python -m benchmarks.checkpoints --rows time` on the EPYC: the range of the medians of three runs, alternating with the release `c9594b4c`. Each run has 2 to 9 checkpoints, and
-its digest equals that under `mpiexec`. A rank has 128 MiB unless stated. The new version gives the stencil huge pages, so **no page is protected in these runs.**
+its digest equals that under `mpiexec`. A rank has 128 MiB unless stated. The new version gives the stencil huge pages. No page was write-protected in these runs.
 "Blocked" ends with a node's capture; the order to thaw follows 4 to 8 ms later. "Added" includes that, and the replication.
 
 | Ranks | Blocked, copies | Release | Added, copies | Release |
@@ -99,17 +98,16 @@ The stencil of 4 x 2 ranks blocks for 1.9 to 2.0 copies on that machine.
   ranks' cores, so that two woke on one, and that the seccomp filter reports each `mmap` of a file, so that every 2 MiB waited for the supervisor.
 - Delaying the agent's indexing until after the thaw showed no gain beyond the noise (3.5 and 4.8 ms against 3.6 and 5.2), and was dropped.
 - Threads in the supervisor would parallelise the reads of `/proc`, but they take ids of the sandbox's PID namespace.
-- **Huge pages are not protected,** and the ranks' heap and BSS have them by default. So protection applies only where the host or the user disables them.
-  A write splits a protected huge page. The commit "Protect static huge pages, and join those that a write has split" protects whole ones and repairs them; the next commit removes that.
-  On the Xeon it blocked the stencil for 34 to 37 ms instead of 42 to 46, but MITgcm for 59 to 72 instead of 59 to 65, and ROMS for 146 to 176 instead of 133 to 148.
-  I did not find out whether ROMS pays for the repairs. Its effect on the steps was not measured.
-- `PAGEMAP_SCAN` is given an output of regions even when it only protects, so that it marks only present pages and none that `MADV_FREE` has just lost.
-  A mapping's marks are cleared when it is registered, in case a former registration has left some.
+- **Write protection gave a wrong result, and is removed.** Commit `68a8a429` adds it, and `950cf8f3` is a later one that has it. A run of 32 pages that had stayed equal for an interval got
+  userfaultfd's asynchronous protection, and the next capture took the digests of unwritten pages from the base. It saved 0.19 copies with pages of 4 KiB.
+  But a registered mapping no longer merges with its neighbours. A program that extends a mapping with `mprotect` after a checkpoint, and then calls `mremap` on the whole, got `EFAULT`.
+  I had thought of the lost merges and judged that no program depends on them; an independent check wrote one. Ending the registration later does not join the parts.
+- Protecting huge pages too (`e5df69e5`, which also joins those that a write has split) blocked the stencil on the Xeon for 34 to 37 ms instead of 42 to 46, but MITgcm for 59 to 72
+  instead of 59 to 65, and ROMS for 146 to 176 instead of 133 to 148. The ranks' heap and BSS have huge pages by default, so real models lose little by the removal.
 
 ## What a program can see
 
-The pass counts as CPU time of the thread, as a wait in MPI does. The resident size rises by one extent and the tables. `/proc/self/smaps` shows the flag `uw`,
-and a registered mapping does not merge with a new neighbour until a later capture registers that too. A protected page costs one minor fault at its next write.
+The pass counts as CPU time of the thread, as a wait in MPI does. The resident size rises by one extent and the tables.
 
 ## What stands in the way
 

@@ -172,21 +172,6 @@ def test_damaged_page_ends_the_bundles_that_share_it_but_no_later_one(tmp_path, 
     asyncio.run(run())
 
 
-def test_capture_from_a_base_with_damaged_tables_is_not_announced(tmp_path):
-    """A capture copies the digests of unwritten pages, and exchanged ones are all in the store."""
-    context = create_context(tmp_path)
-
-    async def run():
-        base = await capture_pages(context.cache, ("a", 0), create_pages([1, 2]))
-        view = base.get_view(0)
-        view[:32] = bytes(view[16:32]) + bytes(view[:16])
-        context.events.clear()
-        await capture_pages(context.cache, ("b", 0), create_pages([2, 1]))
-        assert context.events == [events.BundleCorrupt(key) for key in (("a", 0), ("b", 0))]
-
-    asyncio.run(run())
-
-
 def test_shrinking_cache_moves_the_pages_of_an_unfinished_fetch(tmp_path):
     cache = create_context(tmp_path).cache
 

@@ -3,7 +3,6 @@
 import contextlib
 import os
 import struct
-import uuid
 from array import array
 
 from xxhash import xxh3_128_digest
@@ -42,10 +41,10 @@ class RecordingStore:
     """
 
     def __init__(self):
-        self.copied_count, self._base_id = 0, None
+        self.copied_count = 0
         self._bases = {}  # The digests and the pages of each section.
 
-    def write_pages(self, capture, extents=None, is_discarded=False):
+    def write_pages(self, capture, extents=None):
         """Return the pages of each section. `extents` has each first slot and count of pages."""
         if extents is None:
             count = sum(capture.page_counts) // MAX_EXTENT_PAGES + sum(capture.writer_counts)
@@ -65,16 +64,10 @@ class RecordingStore:
             slots, targets = FreeSlots(create_file(table, 0), memory, disk), []
             for index, page_count in enumerate(capture.page_counts):
                 digests = b"".join(self._bases.get(index, ((), ()))[0])
-                base = BaseDigests(
-                    create_file(bytes(5000) + digests, 0), 5000, len(digests) // 16, self._base_id
-                )
+                base = BaseDigests(create_file(bytes(5000) + digests, 0), 5000, len(digests) // 16)
                 descriptor = create_file(b"\xee" * compute_section_bound(page_count), 0)
                 targets.append(SectionTarget(descriptor, slots, base))
-            checkpoint_id = str(uuid.uuid4())
-            sizes = capture.write_pages(checkpoint_id, targets)
-            if is_discarded:
-                return []
-            self.copied_count, self._base_id = 0, checkpoint_id
+            sizes, self.copied_count = capture.write_pages(targets), 0
             return [
                 self._read_pages(*item)
                 for item in zip(range(len(sizes)), targets, sizes, strict=True)

@@ -101,12 +101,6 @@ class Requests:
         snapshot = self._server and self._call_server("save", capture.file_references)
         return capture.encode(), create_sections(capture, self._store), snapshot
 
-    def discard_capture(self):
-        """Take a capture that does not become the base of the next."""
-        self._store.write_pages(
-            image.inspect_trees(self._context, self._processes), is_discarded=True
-        )
-
     def capture_range(self, address, page_count, extents):
         """Capture one process. Return a range, the copied count, and if it wrote its own pages."""
         capture = image.inspect_trees(self._context, self._processes)

@@ -1,11 +1,7 @@
 """A frozen process hashes its own pages, and copies those that the previous capture lacks."""
 
 import errno
-import fcntl
-import functools
-import os
 import random
-import struct
 import zlib
 from pathlib import Path
 
@@ -14,12 +10,10 @@ import pytest
 from tideover.checkpoint.pages import PAGE_BYTES
 from tideover.paging.slots import DISK_SLOT
 from tideover.support import procfs
-from tideover.support.libc import Call, call_kernel
 
 PAGE_COUNT = 4000
 # The interpreter's own changes between two captures, and the pages before the first anchor.
 MAX_OTHER_COUNT = 400
-PROTECTED_BIT = 57  # Of an entry of the page map.
 
 
 def start_program(driver, page_count=PAGE_COUNT, set_up=""):
@@ -132,81 +126,15 @@ def test_supervisor_writes_the_pages_of_a_process_at_its_limit(driver, name, lim
     assert describe_process(driver) == expected_description
 
 
-def count_protected_pages(driver, address):
-    (process,) = driver.list_ranks()
-    with open(f"/proc/{process.pid}/pagemap", "rb", buffering=0) as file:
-        entries = os.pread(file.fileno(), 8 * PAGE_COUNT, address // PAGE_BYTES * 8)
-    return sum(entry >> PROTECTED_BIT & 1 for entry in memoryview(entries).cast("Q"))
-
-
-def start_protected_program(driver):
-    address = start_program(driver)
-    for _ in range(2):
-        capture_range(driver, address)
-    assert count_protected_pages(driver, address) == PAGE_COUNT * has_write_protection()
-    return address
-
-
-@functools.cache
-def has_write_protection():
-    try:
-        descriptor = call_kernel(Call.USERFAULTFD, 1)
-    except OSError:
-        return False
-    with open(descriptor, "rb") as file:
-        features = struct.unpack(
-            "3Q", fcntl.ioctl(file, 0xC018AA3F, struct.pack("3Q", 0xAA, 0, 0))
-        )[1]
-    return bool(features & 1 << 15)  # UFFD_FEATURE_WP_ASYNC
-
-
-def check_capture(driver, address):
-    data = capture_range(driver, address)[0]
-    assert zlib.crc32(data) == driver.evaluate("zlib.crc32(memory[size:])")
-
-
-WRITES = {
-    "store": "write_pages(100, 3000, 7)",
-    "read": "open('/dev/urandom', 'rb', 0).readinto(memoryview(memory)[size + 5000 : -90_000])",
-    "proc": "os.pwrite(os.open('/proc/self/mem', os.O_WRONLY), b'abc', address + 81920)",
-    "discard": "memory.madvise(mmap.MADV_DONTNEED, size + 40960, 819200)",
-    "replace": "libc.mmap(pointer(address + 40960), 2 << 20, 3, 0x32, -1, 0)"
-    " and write_pages(20, 300)",
-    # Protected pages move onto other protected addresses.
-    "move": "libc.mremap(pointer(address), 4 << 20, 4 << 20, 7, pointer(address + (8 << 20)))"
-    " and write_pages(0, 100)",
-    "fork": "(os.fork() or os._exit(0)) and os.wait() and write_pages(0, 2000, 3)",
-}
-
-
-@pytest.mark.parametrize("name", WRITES)
-def test_capture_sees_each_kind_of_write_to_protected_pages(driver, name):
-    address = start_protected_program(driver)
-    checksum = driver.evaluate("zlib.crc32(memory[size:])")
-    for _ in range(2):
-        driver.evaluate(WRITES[name])
-        for _ in range(3):
-            check_capture(driver, address)
-    assert driver.evaluate("zlib.crc32(memory[size:])") != checksum
-
-
-def test_write_before_a_discarded_capture_is_in_the_next(driver):
-    address = start_protected_program(driver)
-    driver.evaluate("write_pages(-101, 2000)")
-    for _ in range(3):
-        driver.call("freeze")
-        driver.call("discard_capture")
-        driver.call("thaw")
-    check_capture(driver, address)
-
-
-def test_pages_that_change_are_not_protected(driver):
-    address = start_protected_program(driver)
-    driver.evaluate("write_pages(1000, 2000) or write_pages(3000, 4000, 10)")
-    check_capture(driver, address)
-    assert count_protected_pages(driver, address) == 2900 * has_write_protection()
-
-
-def test_program_has_no_userfaultfd(driver):
-    start_protected_program(driver)
-    assert driver.evaluate("[libc.syscall(323, 1), ctypes.get_errno()]") == [-1, errno.ENOSYS]
+def test_mapping_that_grows_after_captures_stays_one_mapping(driver):
+    """mremap(2) fails across two mappings, which a registration with userfaultfd would leave."""
+    start_program(driver, 1)
+    driver.evaluate("setattr(libc.mmap, 'restype', ctypes.c_long)")
+    driver.evaluate("setattr(libc.mremap, 'restype', ctypes.c_long)")
+    address = driver.evaluate("libc.mmap(None, 4 << 20, 0, 0x22, -1, pointer(0))")
+    for start, size in ((address, 2 << 20), (address + (2 << 20), 1 << 20)):
+        assert driver.evaluate(f"libc.mprotect(pointer({start}), {size}, 3)") == 0
+        driver.evaluate(f"ctypes.memset({start}, 1, {size})")
+        for _ in range(2):
+            capture_range(driver, address, 1)
+    assert driver.evaluate(f"libc.mremap(pointer({address}), 3 << 20, 8 << 20, 1)") != -1

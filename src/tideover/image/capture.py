@@ -61,7 +61,7 @@ class Capture:
             save_tracer_state,
             undumpable,
         )
-        self._writer = SectionWriter(pages, undumpable, context.write_tracker)
+        self._writer = SectionWriter(pages, undumpable)
         self.page_counts, self.writer_counts = pages.page_counts, self._writer.writer_counts
         self._metadata = b""
         self._shared_inodes = {
@@ -80,9 +80,9 @@ class Capture:
         if self._has_file_server:
             prepare_snapshot()
 
-    def write_pages(self, checkpoint_id: str, targets: Sequence[SectionTarget]) -> list[int]:
+    def write_pages(self, targets: Sequence[SectionTarget]) -> list[int]:
         """Write each rank's page section, and return their sizes."""
-        return self._writer.write_sections(checkpoint_id, targets)
+        return self._writer.write_sections(targets)
 
     def encode(self) -> bytes:
         """Return the group's metadata. The first call adds what can be no obstacle to a cut."""

@@ -7,7 +7,6 @@ import os
 import re
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
 from tideover.checkpoint.pages import PAGE_BYTES
 from tideover.image.records import PageRun
@@ -32,22 +31,12 @@ class PlannedCopy:
     shift: int = 0
 
 
-class TrackableMapping(NamedTuple):
-    """Anonymous memory of small pages. `is_registered` says whether it has a userfaultfd."""
-
-    start: int
-    end: int
-    is_registered: bool
-    runs: list[PageRun]
-
-
 @dataclass
 class PlannedMemory:
-    """The pages that a process can read itself. `trackable_mappings` have some of `runs`."""
+    """The pages that a process can read itself."""
 
     section: int
     runs: list[PageRun] = field(default_factory=list)
-    trackable_mappings: list[TrackableMapping] = field(default_factory=list)
 
     def convert_to_copy(self, pid: int) -> PlannedCopy:
         return PlannedCopy(functools.partial(open_memory_source, pid), self.runs)

@@ -5,7 +5,6 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
 from tideover.image.records import MemoryArea
-from tideover.image.write_tracking import WriteTracker
 from tideover.support.procfs import Mapping
 from tideover.tracing.stopped import StoppedProcess
 from tideover.tracing.tracer import Tracer
@@ -74,7 +73,6 @@ class ImageContext:
         retained_memory: Lets a restore keep the pages of the previous sandbox's ranks.
         kept_page_count: How many pages the restore has found in that memory, and not written.
         file_digests: The digests of the host's files, by identity, size and times.
-        write_tracker: Lets a capture skip the pages that are unwritten since the last.
         mappings: The last capture's parsed mappings, by their text.
         empty_message_sockets: The inodes of the sockets with an unread empty message, which a peek
             shows only once.
@@ -92,6 +90,5 @@ class ImageContext:
     retained_memory: RetainedMemory | None = None
     kept_page_count: int = 0
     file_digests: dict[tuple[int, ...], bytes] = field(default_factory=dict)
-    write_tracker: WriteTracker = field(default_factory=WriteTracker)
     mappings: dict[bytes, tuple[Mapping, MemoryArea]] = field(default_factory=dict)
     empty_message_sockets: set[int] = field(default_factory=set)

@@ -10,7 +10,6 @@ from msgspec import structs
 from tideover.errors import RetryError
 from tideover.image.contents import (
     Range,
-    TrackableMapping,
     find_shared_ranges,
     open_protected_memory_source,
 )
@@ -30,12 +29,11 @@ _REFUSED_FLAGS = {
     "pf": "a device's memory",
     "ht": "hugetlbfs pages",
     "um": "a userfaultfd range",
+    "uw": "a userfaultfd range",
     "ui": "a userfaultfd range",
     "ss": "a shadow stack",
     "sl": "sealed memory",
 }
-_UNTRACKED_FLAGS = {"1", "gd"}  # The value of THPeligible, and a stack.
-_MIN_TRACKED_BYTES = 1 << 20
 _ANONYMOUS_NAME_PREFIX = b"[anon:"
 # The fields of /proc/PID/stat that precede and follow `brk` in `struct prctl_mm_map`.
 _FIELDS_BEFORE_BREAK, _FIELDS_AFTER_BREAK = (26, 27, 45, 46, 47), (28, 48, 49, 50, 51)
@@ -126,9 +124,6 @@ class AddressSpaces:
                 area.pages = inspection.pages.add_memory(
                     inspected.section, inspected.process, private_ranges
                 )
-                if _is_trackable(mapping):
-                    item = TrackableMapping(area.start, area.end, "uw" in mapping.flags, area.pages)
-                    inspection.pages.memories[inspected.process].trackable_mappings.append(item)
             else:
                 area.pages = self._add_protected(inspected, private_ranges)
         return area
@@ -156,12 +151,6 @@ def _parse_area(line: bytes, label: str) -> tuple[procfs.Mapping, MemoryArea]:
     elif mapping.name.startswith(_ANONYMOUS_NAME_PREFIX):
         area.name = mapping.name[len(_ANONYMOUS_NAME_PREFIX) : -1]
     return mapping, area
-
-
-def _is_trackable(mapping: procfs.Mapping) -> bool:
-    """A write would split a protected huge page, which costs more than hashing it."""
-    is_large = mapping.end - mapping.start >= _MIN_TRACKED_BYTES
-    return is_large and not mapping.inode and not mapping.flags & _UNTRACKED_FLAGS
 
 
 def _group_ranges(words: "array[int]") -> dict[int, _PageRanges]:

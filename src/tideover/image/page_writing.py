@@ -6,7 +6,6 @@ import os
 import resource
 import socket
 import struct
-from array import array
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -14,14 +13,11 @@ from typing import NamedTuple
 from tideover.checkpoint.pages import PAGE_BYTES, compute_table_bytes, encode_trailer
 from tideover.errors import RetryError
 from tideover.image.contents import PagePlan, PlannedCopy, PlannedMemory
-from tideover.image.records import PageRun
-from tideover.image.write_tracking import CREATION_CALL, WriteTracker
 from tideover.native.structures import get_fields
 from tideover.paging.kernel import capture_writer
 from tideover.paging.kernel.capture_job import (
     CLAIMED_PAGE_COUNT,
     RUN_WORD_COUNT,
-    UNTRACKED,
     CaptureJob,
     write_own_pages,
 )
@@ -35,8 +31,9 @@ from tideover.tracing.stopped import StoppedProcess, StoppedThread, run_batches
 
 _BLOCK_PAGE_COUNT = 128  # A block that this process has read is hashed while it is in the L2 cache.
 _MIN_SHARE_PAGE_COUNT = 2 * CLAIMED_PAGE_COUNT  # Fewer do not pay for another thread.
-_MAX_RUN_COUNT = MAX_DATA_BYTES // (8 * RUN_WORD_COUNT) // 4  # Tracked ranges add to the runs.
-_JOB_HEADER, _DESCRIPTORS = struct.Struct("6q"), struct.Struct("5i")
+_RUN = struct.Struct(f"{RUN_WORD_COUNT}q")
+_MAX_RUN_COUNT = (MAX_DATA_BYTES - PAGE_BYTES) // _RUN.size
+_JOB_HEADER, _DESCRIPTORS = struct.Struct("5q"), struct.Struct("5i")
 _ERROR_FIELD = struct.Struct(f"{get_fields(CaptureJob)['error'][0]}xq")
 
 
@@ -54,7 +51,6 @@ class BaseDigests(NamedTuple):
     descriptor: int
     offset: int
     digest_count: int
-    checkpoint_id: str | None = None
 
 
 class SectionTarget(NamedTuple):
@@ -86,7 +82,6 @@ class _Section:
     settings: bytes
     descriptors: tuple[int, ...]
     has_disk: bool
-    base_id: str | None
     copies: list[PlannedCopy]
 
 
@@ -97,10 +92,8 @@ class SectionWriter:
         writer_counts: For each section, how many writers can leave an extent partly unused.
     """
 
-    def __init__(
-        self, plan: PagePlan, undumpable: Sequence[StoppedProcess], tracker: WriteTracker
-    ) -> None:
-        self._plan, self._undumpable, self._tracker = plan, undumpable, tracker
+    def __init__(self, plan: PagePlan, undumpable: Sequence[StoppedProcess]) -> None:
+        self._plan, self._undumpable = plan, undumpable
         # The cores are shared in proportion to the pages.
         share = max(sum(plan.page_counts) // len(os.sched_getaffinity(0)), _MIN_SHARE_PAGE_COUNT)
         self._threads: dict[StoppedProcess, list[StoppedThread]] = {}
@@ -110,7 +103,7 @@ class SectionWriter:
             self._threads[process] = [*process.threads.values()][: max(1, min(count, STACK_COUNT))]
             self.writer_counts[memory.section] += len(self._threads[process])
 
-    def write_sections(self, checkpoint_id: str, targets: Sequence[SectionTarget]) -> list[int]:
+    def write_sections(self, targets: Sequence[SectionTarget]) -> list[int]:
         """Return each section's size. After an `OSError`, such as `ENOSPC`, it can be repeated."""
         plan = self._plan
         sections = list(map(_prepare_section, targets, plan.page_counts, plan.copies))
@@ -121,8 +114,6 @@ class SectionWriter:
             with make_dumpable(self._undumpable):
                 for section in sections:
                     _write_copies(section)
-        memories = {process.pid: memory for process, memory in plan.memories.items()}
-        self._tracker.record_capture(checkpoint_id, memories)
         return list(map(compute_table_bytes, plan.page_counts))
 
     def _write_in_processes(self, sections: list[_Section]) -> list[StoppedProcess]:
@@ -132,10 +123,7 @@ class SectionWriter:
             if _can_write_itself(process, memory, sections[memory.section]):
                 batch = preparations[process] = CallBatch()
                 batch.add_call(Call.SOCKETPAIR, socket.AF_UNIX, socket.SOCK_SEQPACKET, 0, bytes(8))
-                if self._tracker.needs_descriptor(process.pid, memory):
-                    batch.add_call(*CREATION_CALL)
         _run_despite_stop_signals((item.leader, batch) for item, batch in preparations.items())
-        self._take_tracking_descriptors(preparations)
         jobs = {
             process: self._create_job(process, batch.data, sections[memories[process].section])
             for process, batch in preparations.items()
@@ -150,16 +138,6 @@ class SectionWriter:
             if process not in jobs or _ERROR_FIELD.unpack_from(jobs[process].data)[0]
         ]
 
-    def _take_tracking_descriptors(self, preparations: dict[StoppedProcess, CallBatch]) -> None:
-        closings = []
-        for process, preparation in preparations.items():
-            if len(preparation.results) > 1 and (number := preparation.results[1]) >= 0:
-                with contextlib.suppress(OSError):  # The process works without it.
-                    self._tracker.add_descriptor(process.pid, copy_descriptor(process.pid, number))
-                closings.append((process.leader, batch := CallBatch()))
-                batch.add_call(Call.CLOSE, number)
-        _run_despite_stop_signals(closings)
-
     def _create_job(
         self, process: StoppedProcess, socket_pair: bytearray, section: _Section
     ) -> CallBatch:
@@ -170,31 +148,12 @@ class SectionWriter:
         with contextlib.suppress(OSError), _open_socket(process.pid, sender) as connection:
             for _ in range(thread_count):
                 connection.sendmsg([b"\0"], rights, socket.MSG_DONTWAIT)
-        self._tracker.register_mappings(process.pid, memory)
-        tracked_ranges = [*self._tracker.find_base_indices(process.pid, memory, section.base_id)]
-        runs, batch = _encode_runs(memory.runs, tracked_ranges[:_MAX_RUN_COUNT]), CallBatch()
-        job_address = batch.add_data(bytes(_JOB_HEADER.size) + section.settings)
-        path = batch.add_data(b"/proc/self/pagemap") if tracked_ranges else 0
-        _JOB_HEADER.pack_into(batch.data, 0, 0, thread_count, 0, receiver, sender, path)
-        batch.add_function_call(
-            write_own_pages, job_address, runs.tobytes(), len(runs) // RUN_WORD_COUNT
+        batch, job = CallBatch(), _JOB_HEADER.pack(0, thread_count, 0, receiver, sender)
+        runs = b"".join(
+            [_RUN.pack(run.offset, run.page_count, run.first_page) for run in memory.runs]
         )
+        batch.add_function_call(write_own_pages, job + section.settings, runs, len(memory.runs))
         return batch
-
-
-def _encode_runs(runs: list[PageRun], tracked_ranges: list[tuple[int, int, int]]) -> "array[int]":
-    """Split `runs` at the results of `WriteTracker.find_base_indices`, each of which is in one."""
-    words, ranges = array("q"), tracked_ranges[::-1]
-    for run in runs:
-        index, end_index = run.first_page, run.first_page + run.page_count
-        origin = run.offset - index * PAGE_BYTES
-        while ranges and ranges[-1][0] < end_index:
-            first_index, page_count, base_index = ranges.pop()
-            words.extend((origin + index * PAGE_BYTES, first_index - index, index, UNTRACKED))
-            words.extend((origin + first_index * PAGE_BYTES, page_count, first_index, base_index))
-            index = first_index + page_count
-        words.extend((origin + index * PAGE_BYTES, end_index - index, index, UNTRACKED))
-    return words
 
 
 def _open_socket(pid: int, number: int) -> socket.socket:
@@ -236,7 +195,6 @@ def _prepare_section(target: SectionTarget, page_count: int, copies: list[Planne
         struct.pack("6q", *sizes, base.offset, base.digest_count),
         (descriptor, slots.extents, slots.memory, disk, base.descriptor),
         slots.disk is not None,
-        base.checkpoint_id if base.digest_count else None,
         copies.copy(),
     )
 

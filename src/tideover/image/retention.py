@@ -13,7 +13,7 @@ from tideover.support.address_space import RUNTIME_ADDRESSES
 # For the digests of the retained pages. The engine has the lower half of the runtime's addresses.
 DIGEST_ADDRESSES = RUNTIME_ADDRESSES[512 << 30 : 768 << 30]
 # The VmFlags that follow from the protection or the kernel's bookkeeping, or that a restore resets.
-_IGNORED_FLAGS = frozenset(("rd", "wr", "ex", "mr", "mw", "me", "ac", "sd", "lo", "lf", "uw"))
+_IGNORED_FLAGS = frozenset(("rd", "wr", "ex", "mr", "mw", "me", "ac", "sd", "lo", "lf"))
 _KERNEL_NAMES = (b"", b"[heap]", b"[stack]")
 
 

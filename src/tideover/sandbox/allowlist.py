@@ -15,7 +15,7 @@ from tideover.support import procfs
 from tideover.support.libc import Call, read_memory
 from tideover.tracing.affinity import AFFINITY_CALLS
 from tideover.tracing.arch import Registers
-from tideover.tracing.batch import END_CALL, RUNTIME_CALL_MARKER
+from tideover.tracing.batch import END_CALL
 from tideover.tracing.file_calls import SIZED_CALLS, WRITE_FLAGS, WRITING_CALLS
 from tideover.tracing.file_identities import LISTING_CALLS, STATUS_CALLS
 from tideover.tracing.kills import PR_SET_PDEATHSIG, SIGNAL_INDICES
@@ -206,9 +206,6 @@ def _create_argument_rules() -> dict[int, Rule]:
             + _match_values(0, (_PR_SET_SECCOMP,), _REFUSE),
         ),
         Call.ARCH_PRCTL: Rule(FAIL + errno.EINVAL, _match_values(0, _ARCHITECTURE_OPTIONS, ALLOW)),
-        Call.USERFAULTFD: Rule(
-            FAIL + errno.ENOSYS, _match_values(5, (RUNTIME_CALL_MARKER,), ALLOW)
-        ),
         Call.SOCKET: Rule(FAIL + errno.EAFNOSUPPORT, _match_values(0, _SOCKET_FAMILIES, ALLOW)),
         Call.OPEN: Rule(ALLOW, (Case(1, Comparison.HAS_ANY_BIT, WRITE_FLAGS, _OBSERVE),)),
         Call.OPENAT: Rule(ALLOW, (Case(2, Comparison.HAS_ANY_BIT, WRITE_FLAGS, _OBSERVE),)),

@@ -70,7 +70,7 @@ def inspect_retainers(retainers: Sequence[StoppedProcess]) -> dict[StoppedProces
 
 def _parse_line(line: bytes) -> procfs.Mapping:
     header, flags = line.split(b"\0")
-    return procfs.parse_mapping(header, flags=flags.lstrip(b"01"))  # Without THPeligible.
+    return procfs.parse_mapping(header, flags=flags)
 
 
 def _list_keepable(text: bytes, ranges: bytes) -> list[procfs.Mapping]:

@@ -137,7 +137,7 @@ class GroupCut:
     def set_base(self, base: messages.SupplyBase, descriptors: Sequence[int]) -> None:
         """Keep `descriptors` for the next `write_pieces`."""
         pairs = zip(descriptors, base.digest_counts, strict=True)
-        self._bases = [BaseDigests(item, 0, count, base.checkpoint_id) for item, count in pairs]
+        self._bases = [BaseDigests(item, 0, count) for item, count in pairs]
 
     def write_pieces(
         self, request: messages.WritePieces, descriptors: Sequence[int]

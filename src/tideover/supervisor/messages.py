@@ -148,7 +148,6 @@ class SupplyBase(Message, frozen=True):
     Each piece starts with as many digests as `digest_counts` says.
     """
 
-    checkpoint_id: str
     digest_counts: tuple[int, ...]
 
 

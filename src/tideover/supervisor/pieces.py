@@ -70,7 +70,7 @@ class GroupWriter:
             slots = FreeSlots(*descriptors[count:])
             pairs = itertools.zip_longest(descriptors[:count], bases)
             targets = [SectionTarget(descriptor, slots, base) for descriptor, base in pairs]
-            byte_counts = self._capture.write_pages(request.checkpoint_id, targets)
+            byte_counts = self._capture.write_pages(targets)
             for writer, byte_count in zip(writers, byte_counts, strict=True):
                 writer.end_section("pages", byte_count)
             writers[0].add_section("image", self._capture.encode())

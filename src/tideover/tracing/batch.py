@@ -19,8 +19,6 @@ MAX_CALL_COUNT = 4096
 RECORD = struct.Struct("8Q")  # A call's number, its six arguments and its result.
 # Ends a table. Linux does not implement it, and the seccomp filter reports it to the tracer.
 END_CALL = Call.TUXCALL
-# As the last argument, it makes the seccomp filter allow a call that the program does not have.
-RUNTIME_CALL_MARKER = 0x9D74_5B31
 _PARTIAL_RECORDS = [struct.Struct(f"{1 + count}Q{8 * (7 - count)}x") for count in range(7)]
 _ALL_BITS = (1 << 64) - 1
 

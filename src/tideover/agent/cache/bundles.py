@@ -237,14 +237,11 @@ class BundleCache:
 
         with self.count_transfer():
             page_counts = await self.cores.run_share(None, index_pages)
-            # The capture has copied the digests of unwritten pages from its base.
-            base = bundle.staging.base if bundle.staging else None
-            is_base_intact = base is None or await self.verify(base, includes_pages=False)
             if bundle.staging:
                 bundle.staging.close()
                 bundle.staging = None
             entries = create_entries(bundle.byte_counts, page_counts, await self._hash(bundle))
-            is_complete = is_base_intact and await self.has_all_pages(pages)
+            is_complete = await self.has_all_pages(pages)
         bundle.entries.set_result(entries)
         if not is_complete:
             self.report_corruption(bundle)

@@ -114,7 +114,7 @@ class Capture:
             len(get_page_digests(base.get_view(index))) for index in range(rank_count)
         )
         descriptors = [buffer.descriptor for buffer in base.buffers[:rank_count]]
-        self._incarnation.send(messages.SupplyBase(base.key[0], digest_counts), descriptors)
+        self._incarnation.send(messages.SupplyBase(digest_counts), descriptors)
 
     async def _write_empty_piece(self, index: int) -> None:
         await self._acquire_buffer(index, compute_piece_bound())

@@ -19,7 +19,6 @@ from tideover.native.structures import (
     get_fields,
     get_size,
 )
-from tideover.paging.kernel.capture_tracking import write_tracked_pages
 from tideover.paging.kernel.capture_writer import (
     Writer,
     WriterDescriptors,
@@ -29,12 +28,11 @@ from tideover.paging.kernel.capture_writer import (
     write_pages,
 )
 from tideover.paging.kernel.hashing import LINE_BYTES, PAGE_BYTES
-from tideover.paging.kernel.system_calls import close_descriptor, open_file
+from tideover.paging.kernel.system_calls import close_descriptor
 from tideover.support.call_numbers import Call
 
 CLAIMED_PAGE_COUNT = 4096  # By one thread at a time.
-# A run has its address, its count of pages, its index in the section, and its index in the base.
-RUN_WORD_COUNT, UNTRACKED = 4, -1
+RUN_WORD_COUNT = 3  # The address, the count of pages, and the first one's index in the section.
 _RECVMSG, _MSG_DONTWAIT, _EMFILE = int(Call.RECVMSG), int(socket.MSG_DONTWAIT), errno.EMFILE
 _DESCRIPTOR_COUNT, _CONTROL_HEADER_BYTES = len(get_fields(WriterDescriptors)), socket.CMSG_LEN(0)
 _CONTROL_BYTES = socket.CMSG_SPACE(4 * _DESCRIPTOR_COUNT)
@@ -50,7 +48,6 @@ class CaptureJob(Structure):
         error: The negated error number of any thread.
         receiver: A socket with one message of `WriterDescriptors` for each thread.
         sender: Its peer. The last of `remaining_thread_count` closes both.
-        page_map_path: 0 if no run is tracked.
     """
 
     claimed_count: int
@@ -58,7 +55,6 @@ class CaptureJob(Structure):
     error: int
     receiver: int
     sender: int
-    page_map_path: int
     settings: Inline[WriterSettings]
 
 
@@ -83,9 +79,8 @@ def _receive_descriptors(receiver: int, control: int) -> int:
 def _write_claimed_pages(job: CaptureJob, writer: Writer, runs: Int64Array, run_count: int) -> None:
     """The claims count the pages of all runs in sequence."""
     start = end = run_start = 0
-    page_map = open_file(job.page_map_path) if job.page_map_path else -1
     for offset in range(0, run_count * RUN_WORD_COUNT, RUN_WORD_COUNT):
-        run_end, shift = run_start + runs[offset + 1], runs[offset + 3] - runs[offset + 2]
+        run_end = run_start + runs[offset + 1]
         while not writer.error:
             if start == end:
                 start = add_atomically(job, CLAIMED_PAGE_COUNT)
@@ -97,13 +92,9 @@ def _write_claimed_pages(job: CaptureJob, writer: Writer, runs: Int64Array, run_
                 runs[offset] + skipped_count * PAGE_BYTES,
                 runs[offset + 2] + skipped_count,
             )
-            if runs[offset + 3] == UNTRACKED:
-                write_pages(writer, address, page_count, index)
-            else:
-                write_tracked_pages(writer, page_map, address, page_count, index, shift)
+            write_pages(writer, address, page_count, index)
             start += page_count
         run_start = run_end
-    close_descriptor(page_map)
 
 
 @callback

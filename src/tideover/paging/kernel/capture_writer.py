@@ -259,22 +259,6 @@ def _add_entry(writer: Writer, index: int, digest: Digest) -> bool:
 
 
 @native
-def is_unchanged(writer: Writer, index: int, shift: int) -> bool:
-    """Return whether the written page `index` equals the base's at `index + shift`."""
-    return _has_base_digest(writer, index + shift, Digest(writer.section + index * DIGEST_BYTES))
-
-
-@native
-def keep_pages(writer: Writer, page_count: int, first_index: int, shift: int) -> None:
-    """Add pages that equal the base's at their indices plus `shift`, unless there is an error."""
-    for index in range(first_index, first_index + (0 if writer.error else page_count)):
-        digest = Digest(writer.section + index * DIGEST_BYTES)
-        base_digest = Digest(writer.base_digests + (index + shift) * DIGEST_BYTES)
-        digest.first_word, digest.second_word = base_digest.first_word, base_digest.second_word
-        _add_entry(writer, index, digest)
-
-
-@native
 def write_pages(writer: Writer, address: int, page_count: int, first_index: int) -> None:
     """Add the pages at `address` to the section from `first_index` on, unless there is an error.
 

@@ -4,9 +4,9 @@ from tideover.native.functions import allocate_on_stack, call_system, native
 from tideover.native.structures import Array, Inline, Structure, get_size
 from tideover.support.call_numbers import Call
 
-IS_PROTECTABLE, IS_WRITTEN, IS_PRESENT, IS_SWAPPED = 1 << 0, 1 << 1, 1 << 3, 1 << 4
+_IS_PRESENT, _IS_SWAPPED = 1 << 3, 1 << 4
 IS_GUARD = 1 << 8  # From Linux 6.15 on.
-_IOCTL, _PAGEMAP_SCAN, _PM_SCAN_WP_MATCHING = int(Call.IOCTL), 0xC0606610, 1
+_IOCTL, _PAGEMAP_SCAN = int(Call.IOCTL), 0xC0606610
 
 
 class _Request(Structure):
@@ -40,7 +40,6 @@ class RegionScan(Structure):
     """Lists the present or swapped pages from `start` to `end`, some `regions` at a time.
 
     Attributes:
-        required_categories: A page must have these, or lack those in `inverted_categories`.
         returned_categories: The pages of a region are equal in these.
     """
 
@@ -48,9 +47,6 @@ class RegionScan(Structure):
     start: int
     end: int
     regions: Regions
-    flags: int
-    required_categories: int
-    inverted_categories: int
     returned_categories: int
 
 
@@ -63,34 +59,20 @@ REGIONS_BYTES, SCAN_BYTES = _REGION_CAPACITY * get_size(Region), get_size(Region
 def start_scan(scan: RegionScan, page_map: int, start: int, end: int, regions: int) -> None:
     """Select every present or swapped page. `regions` has `REGIONS_BYTES`."""
     scan.page_map, scan.start, scan.end, scan.regions = page_map, start, end, Regions(regions)
-    scan.flags = scan.required_categories = scan.inverted_categories = scan.returned_categories = 0
+    scan.returned_categories = 0
 
 
 @native
 def read_regions(scan: RegionScan) -> int:
     """Return the count of the next regions and advance `scan.start`, or return a negated error."""
     request = _Request(allocate_on_stack(_REQUEST_BYTES))
-    request.size, request.flags = _REQUEST_BYTES, scan.flags
+    request.size, request.flags = _REQUEST_BYTES, 0
     request.start, request.end = scan.start, scan.end
     request.walk_end = request.max_page_count = 0
     request.regions, request.region_capacity = scan.regions, _REGION_CAPACITY
-    request.required_categories = scan.required_categories
-    request.inverted_categories = scan.inverted_categories
-    request.any_categories = IS_PRESENT | IS_SWAPPED
+    request.required_categories = request.inverted_categories = 0
+    request.any_categories = _IS_PRESENT | _IS_SWAPPED
     request.returned_categories = scan.returned_categories
     count = call_system(_IOCTL, scan.page_map, _PAGEMAP_SCAN, request, 0, 0, 0)
     scan.start = scan.regions[count - 1].end if count == _REGION_CAPACITY else scan.end
     return count
-
-
-@native
-def protect_pages(page_map: int, start: int, end: int) -> None:
-    """Clear `IS_WRITTEN` for the range's present or swapped pages, if they are protectable.
-
-    Without an output of regions, the kernel would also mark pages that it has just reclaimed.
-    """
-    scan = RegionScan(allocate_on_stack(SCAN_BYTES))
-    start_scan(scan, page_map, start, end, allocate_on_stack(REGIONS_BYTES))
-    scan.flags, scan.required_categories = _PM_SCAN_WP_MATCHING, IS_WRITTEN
-    while scan.start < end:
-        read_regions(scan)

@@ -37,9 +37,8 @@ _ENOBUFS, _ESRCH = errno.ENOBUFS, errno.ESRCH
 _RUNTIME_START, _RUNTIME_END = RUNTIME_ADDRESSES.start, RUNTIME_ADDRESSES.stop
 _NEWLINE, _SPACE, _ZERO, _NINE, _UPPER_A, _UPPER_Z, _LOWER_A, _SHARED = b"\n 09AZas"
 # The first 8 bytes of lines of smaps.
-_RESIDENT_KEY, _ANONYMOUS_KEY, _SWAP_KEY, _HUGE_KEY, _FLAGS_KEY = (
-    int.from_bytes(key, "little")
-    for key in (b"Rss:    ", b"Anonymou", b"Swap:   ", b"THPeligi", b"VmFlags:")
+_RESIDENT_KEY, _ANONYMOUS_KEY, _SWAP_KEY, _FLAGS_KEY = (
+    int.from_bytes(key, "little") for key in (b"Rss:    ", b"Anonymou", b"Swap:   ", b"VmFlags:")
 )
 _KEY_BYTES = 8
 # The last byte of an entry of the page map.
@@ -191,8 +190,6 @@ def _handle_line(line: ByteArray, mapping: _Mapping, text: Output) -> bool:
         if mapping.is_listed:
             mapping.index += 1
             _append_text(text, line, 0)
-    elif key == _HUGE_KEY and mapping.is_listed:
-        _append_text(text, _skip_word(line), _SPACE)
     elif key == _RESIDENT_KEY:
         mapping.resident_kib = _parse_number(_skip_word(line), 10)
     elif key == _ANONYMOUS_KEY:
@@ -241,8 +238,7 @@ def scan_memory(
 
     Args:
         buffer: Twice `BUFFER_BYTES`.
-        text: Gets for each mapping its line of `maps`, a zero byte, the values of `THPeligible`
-            and `VmFlags`, and a newline.
+        text: Gets for each mapping its line of `maps`, a zero byte, its `VmFlags` and a newline.
         ranges: Gets for each range of pages its mapping's index, its kind, its start and its end.
     """
     smaps = open_file(smaps_path)
