@@ -8,8 +8,10 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [`tideover verify`](verify.md)
 - [`verify` compares whole runs](verify-of-whole-runs.md)
 - [A check of process images](process-image-check.md)
+- [A flush uploads only the pages that the store lacks](incremental-flush.md)
 - [A piped standard input](standard-input.md)
 - [A real S3 service](s3-service.md)
+- [A shadow that only predicts pages](shadow-replay.md)
 - [A trial of compiled models](compiled-trial.md)
 - [A try of the AWS manual](aws-trial.md)
 - [All-to-all routes](all-to-all.md)
@@ -26,6 +28,7 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [Deleting all mechanisms but one](one-mechanism.md)
 - [Deployment: the bill, the template and notifications](deployment.md)
 - [Drain and requested checkpoints](drain-and-checkpoint.md)
+- [Each frozen process hashes and copies its own pages](page-capture.md)
 - [Each printed line once](printed-lines.md)
 - [Earlier checkpoints](earlier-checkpoints.md)
 - [Experiments that are not in the product](unreleased-experiments.md)
@@ -37,6 +40,7 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [Forwarding an unmodified model's MPI calls](forwarded-calls.md)
 - [GROMACS and a coupled model](coupled-models.md)
 - [Hidden state](hidden-state.md)
+- [Huge pages by default](huge-pages.md)
 - [Images of process trees](images-of-process-trees.md)
 - [Independent check of the promises](promise-check.md)
 - [Independent test with new programs](independent-test-of-programs.md)
@@ -48,6 +52,7 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [Notice sources](notice-sources.md)
 - [One launcher and one configuration per job](one-job-one-configuration.md)
 - [One output directory](shared-output.md)
+- [One page store for each node](page-store.md)
 - [One-sided calls, intercommunicators and the rest of MPI](mpi-windows.md)
 - [Ordinary programs](ordinary-programs.md)
 - [Output files](output-files.md)
@@ -61,6 +66,8 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [Reading a checkpoint outside its job](export-and-restart.md)
 - [Recovery time](recovery-time.md)
 - [Reference designs and the accounting of lost time](reference-designs.md)
+- [Replacing nodes on Slurm and AWS](fleet-capacity.md)
+- [Restore in place](restore-in-place.md)
 - [Review of the ported tests](review-of-the-ported-tests.md)
 - [Review of the source for maintainability](maintainer-review.md)
 - [Running Veros unmodified](veros.md)
@@ -68,6 +75,7 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [Stalls and failures while healthy nodes exist](stalls.md)
 - [State encoding and exact restore](state-encoding.md)
 - [Stops, signals and identities in the sandbox](sandbox-tracer.md)
+- [Takeover with pre-copy, shadow and switch](takeover.md)
 - [Telling a late node from a resume](run-ids.md)
 - [The commit log and the control protocol](commit-log.md)
 - [The compiled engine](engine.md)
@@ -95,6 +103,9 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [Transport](transport.md)
 - [Trial of the porting guide](porting-trial.md)
 - [Trial restarts of compiled models](trial-restarts.md)
+- [Tuning the engine in the rank](engine-tuning.md)
 - [What a rank's process holds beside its state](process-boundary.md)
+- [Where the time goes](where-the-time-goes.md)
+- [Why real models were slower on one node](file-calls-in-steps.md)
 - [Wrong results at the edge of the contract](results-outside-the-contract.md)
 - [Zero-copy capture](zero-copy.md)

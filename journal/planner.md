@@ -124,3 +124,17 @@ time and 4.0% of the fleet's at the best interval, and a live takeover pays it t
 Zero-copy capture gains little, since it was measured to move most of the pause into the background.
 
 The flush slowdown of 1% was measured as 0.7% to 1.3% on 64 nodes, with standard errors of 0.5 to 0.8 points.
+
+## Changed pages, shadows and switches
+
+The model now has the changed share d and the waiting share w. A reclaim with enough slack costs a capture, a load, the lag that the shadow has not made up, and two background copies of one node.
+The defaults are the costs measured with 32 ranks. All figures are projected, in percent, and have not been compared with a run.
+
+| | Checkpoints | Flushes | Takeovers | Recovery | Recomputation | All | Before |
+|---|---|---|---|---|---|---|---|
+| The lab, w = 5% | 0.5 | 0.2 | 0.6 | 0.05 | 0.5 | 1.8 | 2.9 to 4.2 |
+| 1,000 nodes, w = 5% | 1.4 | 0.5 | 8.6 | 0.8 | 1.8 | 12.9 | 18 to 27 |
+| The same, w = 15% | 1.4 | 0.5 | 6.1 | 0.8 | 1.8 | 10.5 | |
+| 4,000 nodes | 1.5 | 0.4 | 35 | 3.1 | 2.7 | 43 | |
+
+So even a shadow that has caught up leaves 6 points at 1,000 nodes: the load in place (2.2 copies), the capture, the shadow's checkpoint and the two copies. The model does not merge switches that are ready together, as the protocol does.
