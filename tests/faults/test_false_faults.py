@@ -52,7 +52,8 @@ def test_corrupt_download_of_a_piece_revokes_no_commit(job):
         job.launcher.kill()
         is_armed = True
         job.assert_output(job.start_model(*options), expected)
-    require_precondition(corrupted_keys, "a download is corrupted")
+    suffixes = {key.rpartition(".")[2] for key, _ in corrupted_keys}
+    require_precondition(suffixes == {"piece", "pages"}, "both kinds of download are corrupted")
     assert job.read_summary()["revocation_count"] == 0
 
 

@@ -39,13 +39,20 @@ def build_field_model(job, image_megabytes, step="", end="", step_count=UNBOUNDE
     build_model(job, "c", step_count, 0.04, setup=setup, step=step, end=end)
 
 
-@pytest.mark.parametrize("is_disk_full", [True, False], ids=["fault", "control"])
-def test_full_cache_disk_does_not_evict_healthy_nodes(job, is_disk_full):
-    """A replacement's cache disk has no free inode, so open(2) fails with ENOSPC."""
+@pytest.mark.parametrize(
+    ("is_disk_full", "cache_memory"),
+    [(True, "30MB"), (True, "12MB"), (False, "30MB")],
+    ids=["fault", "fault_with_spill", "control"],
+)
+def test_full_cache_disk_does_not_evict_healthy_nodes(job, is_disk_full, cache_memory):
+    """A replacement's cache disk has no free inode, so open(2) fails with ENOSPC.
+
+    With 30 MB the pages can fit the memory. With 12 MB they need the disk.
+    """
     require_mount_namespaces()
     build_field_model(job, 8)
     options = (
-        *("--cache-memory", "30MB", "--failure-timeout", "2s"),
+        *("--cache-memory", cache_memory, "--failure-timeout", "2s"),
         *("--checkpoint-interval", "500ms", "--store-interval", "1h"),
     )
     healthy = [job.start_model_agent(*options) for _ in range(2)]
@@ -66,7 +73,10 @@ def test_full_cache_disk_does_not_evict_healthy_nodes(job, is_disk_full):
     healthy += [job.start_model_agent(*options) for _ in range(3)]
     warned.wait()
     job.wait_for_step(job.read_status().step + 50, "committed_step")
-    evicted_ids = re.findall(r"evicting (host\S+):", read_messages([faulty, *healthy]))
+    messages = read_messages([faulty, *healthy])
+    if cache_memory == "12MB":
+        require_precondition("no space left" in messages.lower(), "the full disk is needed")
+    evicted_ids = re.findall(r"evicting (host\S+):", messages)
     assert not evicted_ids, f"{evicted_ids=}; the faulty node has {faulty.describe_result()}"
 
 

@@ -6,6 +6,7 @@ import os
 import signal
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from tests.harness.workload import FREQUENT_CHECKPOINTS, LONG_TIMEOUT, Workload
@@ -28,6 +29,12 @@ def corrupt_each_page(path):
         for offset in range(0, path.stat().st_size, 4096):
             file.seek(offset)
             file.write(b"corrupt!")
+
+
+def flip_one_bit(path):
+    data = bytearray(path.read_bytes())
+    data[len(data) // 2] ^= 1
+    path.write_bytes(data)
 
 
 def truncate_file(path):
@@ -57,12 +64,28 @@ def damage_cache(node, name, damage):
         damage(path)
 
 
+def damage_one_page(job, node, step):
+    """Flip a bit in the cached page that holds one element of the node's field at `step`."""
+    (rank,) = node.ranks
+    values = np.random.default_rng(rank * rank + 7).integers(0, 1 << 63, 20_000, dtype=np.uint64)
+    values += np.uint64(step * job.workload.field_increment)
+    ((path, _),) = list_buffers(node.pid, PAGES)
+    data = path.read_bytes()
+    # The steps have overwritten a few windows of the field.
+    value = next(item.tobytes() for item in values[1000::1000] if data.count(item.tobytes()) == 1)
+    with open(path, "r+b") as file:
+        file.seek(data.index(value))
+        file.write(bytes([value[0] ^ 1]))
+
+
 @pytest.mark.parametrize(
     ("name", "damage"),
     [
         ("2/*.pages", corrupt_file),
         ("2/*.pages", truncate_file),
         ("2-0.piece", corrupt_each_page),
+        ("2-0.piece", flip_one_bit),
+        ("2-0.piece", truncate_file),
         ("index/2.json", negate_size_in_index),
     ],
 )
@@ -80,6 +103,45 @@ def test_damaged_store_piece_falls_back_to_the_older_commit(job, name, damage):
     assert job.verify(may_repeat_lines=True)["revocation_count"] == 1
     assert "does not match" in job.launcher.stderr
     assert job.read_events(history.RecoveryFinished)[-1].step == older.step
+
+
+def test_damaged_reused_pack_leaves_the_older_commit_intact(job):
+    """A reused pack is a hard link, so its damage reaches every checkpoint that has it."""
+    job.start_workload(*FREQUENT_CHECKPOINTS)
+    for _ in range(4):
+        job.wait_for_commit("store")
+    job.launcher.process.terminate()
+    assert job.launcher.wait() == 130
+    newest, older = CommitLog(job.store).read_tail().commits
+    paths = job.store_path.rglob(f"{newest.checkpoint_id}/2/*.pages")
+    reused_paths = [path for path in paths if not path.name.startswith(f"{newest.checkpoint_id}.")]
+    assert reused_paths
+    for path in reused_paths:
+        flip_one_bit(path)
+    job.start_workload(*FREQUENT_CHECKPOINTS)
+    assert job.verify(may_repeat_lines=True)["revocation_count"] == 1
+    assert job.read_events(history.RecoveryFinished)[-1].step == older.step
+
+
+@pytest.mark.parametrize("is_last_copy", [False, True], ids=["other_copy", "last_copy"])
+@pytest.mark.parametrize("field_increment", [0, 1], ids=["static", "changed"])
+def test_one_damaged_page_in_a_cache_is_never_loaded(job, field_increment, is_last_copy):
+    """A restore in place keeps a static page of the ranks, so it may not read the damaged one."""
+    job.workload = Workload(field_increment=field_increment)
+    # A revocation waits for two failure timeouts.
+    job.start_workload(*ONE_CHECKPOINT, "--failure-timeout=2s" if is_last_copy else LONG_TIMEOUT)
+    status = job.wait_for_status(lambda status: status.step > status.committed_step > 0)
+    damaged, *others = (node for node in status.nodes if node.ranks)
+    damage_one_page(job, damaged, status.committed_step)
+    lost = next(node for node in others if (node.id in damaged.replica_nodes) == is_last_copy)
+    os.killpg(lost.pid, signal.SIGKILL)
+    recovery = job.wait_for_events(history.RecoveryFinished, 2)[1]
+    revocation_count = job.verify()["revocation_count"]
+    if not is_last_copy:
+        assert (recovery.step, revocation_count) == (status.committed_step, 0)
+    if field_increment:
+        assert revocation_count == is_last_copy
+        assert damaged.id in job.launcher.stderr
 
 
 @pytest.mark.parametrize("name", [PAGES, PIECES])
@@ -145,8 +207,14 @@ def test_cache_stays_within_a_budget_of_the_state_size(job):
     job.verify()
 
 
-def test_copy_is_not_changed_by_the_steps_that_run_during_its_transfer(job):
-    job.workload = Workload(state_bytes=1_000_000, large_rank_factor=1, step_seconds=0.05)
+@pytest.mark.parametrize("field_increment", [0, 1], ids=["static", "changed"])
+def test_copy_is_not_changed_by_the_steps_that_run_during_its_transfer(job, field_increment):
+    job.workload = Workload(
+        state_bytes=1_000_000,
+        large_rank_factor=1,
+        step_seconds=0.05,
+        field_increment=field_increment,
+    )
     job.start_workload(*FREQUENT_CHECKPOINTS, LONG_TIMEOUT, "--link-bandwidth=2MB/s")
     job.wait_for_commit()
     status = job.wait_for_commit()
@@ -155,13 +223,21 @@ def test_copy_is_not_changed_by_the_steps_that_run_during_its_transfer(job):
     assert job.verify()["revocation_count"] == 0
 
 
-def test_buffers_are_reused_across_checkpoints(job):
-    """Own and peer pieces of three checkpoints: the committed, the next and the flushed one."""
-    job.workload = Workload(large_rank_factor=1, step_seconds=0.05)
+@pytest.mark.parametrize(
+    "changes", [{}, {"state_bytes": 12_000_000, "field_increment": 1}], ids=["static", "changed"]
+)
+def test_buffers_are_reused_across_checkpoints(job, changes):
+    """Own and peer pieces of three checkpoints: the committed, the next and the flushed one.
+
+    Leaked pages exceed the bound only if a large share of the pages changes.
+    """
+    job.workload = Workload(large_rank_factor=1, step_seconds=0.05, **changes)
     job.start_workload("--checkpoint-interval=10ms", "--store-interval=200ms", LONG_TIMEOUT)
     job.wait_for_events(history.RecordAppended, 40, lambda entry: entry.level == "memory")
     for node in job.wait_for_commit().nodes:
         bundle_bytes = max(CommitLog(job.store).read_tail().commits[0].group_bytes)
         sizes = [size for _, size in list_buffers(node.pid)]
         assert sum(sizes) <= (2 * 3 + 2) * bundle_bytes, "two more can wait for a transfer's end"
+        piece_sizes = [size for _, size in list_buffers(node.pid, PIECES)]
+        assert sum(size > Workload.state_bytes for size in piece_sizes) <= 2 * 3 + 2
     job.verify()

@@ -32,7 +32,8 @@ def delay_resumptions(entries, seconds):
 
 
 @pytest.mark.parametrize("time_spread", [0.2, 0.5])
-def test_costs_and_reclaims_are_recovered_from_the_log(time_spread):
+@pytest.mark.parametrize("uses_shadows", [False, True])
+def test_costs_and_reclaims_are_recovered_from_the_log(time_spread, uses_shadows):
     scenario = Scenario(
         step_count=400,
         time_spread=time_spread,
@@ -42,7 +43,7 @@ def test_costs_and_reclaims_are_recovered_from_the_log(time_spread):
         settings={
             "checkpoint_interval_seconds": 15.0,
             "store_interval_seconds": 50.0,
-            "uses_shadows": False,
+            "uses_shadows": uses_shadows,
         },
         faults=(
             Fault(30, "reclaim", "node-1", 25),

@@ -72,9 +72,7 @@ class ScriptedJob:
 
     def __init__(self, states=None, delegation=None, deadlines=(), **settings):
         defaults = {"checkpoint_interval_seconds": 100.0, "store_interval_seconds": 1000.0}
-        parameters = Parameters(
-            group_count=GROUP_COUNT, group_size=1, uses_shadows=False, **defaults | settings
-        )
+        parameters = Parameters(group_count=GROUP_COUNT, group_size=1, **defaults | settings)
         leader = delegation.leader if delegation else Leader((2, 0), "node-0", "node-0")
         tail = Record(index=5, kind="leader", leader=leader, commits=(create_commit(),))
         self.now, self.output, self.plan = 0.0, [], Plan(HEADER, ROUTES)

@@ -48,7 +48,7 @@ def finish_preload(job, node_id):
 
 @pytest.mark.parametrize("has_current_generation", [False, True])
 def test_instance_that_returns_from_a_partition_becomes_a_ready_standby(has_current_generation):
-    job = ScriptedJob(pack_delay_seconds=1.0)
+    job = ScriptedJob(pack_delay_seconds=1.0, uses_shadows=False)
     stale_state = job.kill("node-3")
     job.run_rounds(2)
     finish_restore(job)
@@ -65,7 +65,7 @@ def test_instance_that_returns_from_a_partition_becomes_a_ready_standby(has_curr
 
 
 def test_takeover_continues_across_a_delegation():
-    job = ScriptedJob()
+    job = ScriptedJob(uses_shadows=False)
     job.join("spare")
     job.report_notice("node-3", 120)
     job.run_round()
@@ -76,7 +76,7 @@ def test_takeover_continues_across_a_delegation():
     job.report_notice("node-0", 600)
     job.run_round()
 
-    successor = ScriptedJob(job.states, job.get_delegation(), job.deadlines)
+    successor = ScriptedJob(job.states, job.get_delegation(), job.deadlines, uses_shadows=False)
     assert successor.directives["node-0"].cut == job.directives["node-0"].cut is not None
     assert successor.directives["spare"].instances == (order,)
 
