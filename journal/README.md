@@ -68,6 +68,7 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [Reference designs and the accounting of lost time](reference-designs.md)
 - [Replacing nodes on Slurm and AWS](fleet-capacity.md)
 - [Restore in place](restore-in-place.md)
+- [Review of the changed fault tests](review-of-the-changed-fault-tests.md)
 - [Review of the ported tests](review-of-the-ported-tests.md)
 - [Review of the source for maintainability](maintainer-review.md)
 - [Running Veros unmodified](veros.md)

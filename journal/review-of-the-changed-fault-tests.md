@@ -10,7 +10,7 @@ No change hides a wrong result. Five tests had become weaker, and are repaired. 
 
 | Test | What had been lost | Repair |
 |---|---|---|
-| `test_damaged_cache_is_replaced_by_the_other_copy`, `test_commit_whose_last_copy_is_corrupt_is_revoked` | They damage every page, so a check of one page in a thousand would pass. | `test_one_damaged_page_in_a_cache_is_never_loaded` finds a live page by its content and flips one bit: static or changed, with or without another copy. |
+| `test_damaged_cache_is_replaced_by_the_other_copy`, `test_commit_whose_last_copy_is_corrupt_is_revoked` | They damage every page, so a check of one page in a thousand would pass. | `test_one_damaged_page_in_a_cache_is_never_loaded` finds a live page by its content and flips one bit: static or changed, with or without another copy. A further test does so before a second rollback, which restores in place. |
 | `test_damaged_store_piece_falls_back_to_the_older_commit` | A truncated piece, and damage at a single offset of one. Reuse starts with the third flush, so it need not meet a reused pack. | Both cases are added. `test_damaged_reused_pack_leaves_the_older_commit_intact` requires a reused pack, and flips one bit in each. |
 | `test_buffers_are_reused_across_checkpoints` | Its bound was 197 MB with 78 MB in use (measured), and few pages changed, so a leak of them could pass. | The old bound on the count of buffers is back. A second case changes 12 MB in each step: 115 of 292 MB in use. |
 | `test_full_cache_disk_does_not_evict_healthy_nodes` | Its text was unchanged, but the pages now fit 30 MB: the faulty node reported no error. | A case with 12 MB, which requires the error. Only the faulty node is evicted. |
@@ -58,7 +58,6 @@ revocation waits for two failure timeouts, and it had set the long one. They now
 - The two tests `..._fits_in_documented_cache` use 65 MB, from the former 7.4 times the state. The manual now promises less.
 - `test_process_images_fit_in_four_times_their_size` has equal pages, which were stored once before these changes too.
 - `test_resources.py` sets `FLUSH_BUFFER_BYTES` to 0, so it does not check that reserve.
-- One damaged page was not tested in a second rollback, which restores into the memory of the first.
 
 ## Not reviewed
 

@@ -144,6 +144,24 @@ def test_one_damaged_page_in_a_cache_is_never_loaded(job, field_increment, is_la
         assert damaged.id in job.launcher.stderr
 
 
+def test_one_damaged_page_is_not_loaded_into_the_memory_of_an_earlier_restore(job):
+    job.workload = Workload(field_increment=1)
+    job.start_workload(*ONE_CHECKPOINT, LONG_TIMEOUT, "--spares=2")
+    status = job.wait_for_status(lambda status: status.step > status.committed_step > 0)
+    os.killpg([node for node in status.nodes if node.ranks][-1].pid, signal.SIGKILL)
+    job.wait_for_events(history.RecoveryFinished, 2)
+    job.run_command("checkpoint")
+    saved_step = CommitLog(job.store).read_tail().newest_commit.step
+    status = job.wait_for_status(lambda status: status.step > status.committed_step == saved_step)
+    damaged, *others = (node for node in status.nodes if node.ranks)
+    damage_one_page(job, damaged, saved_step)
+    unrelated = next(node for node in others if node.id not in damaged.replica_nodes)
+    os.killpg(unrelated.pid, signal.SIGKILL)
+    assert job.wait_for_events(history.RecoveryFinished, 3)[2].step == saved_step
+    assert job.verify()["revocation_count"] == 0
+    assert f"{damaged.id}: the cached copy" in job.launcher.stderr
+
+
 @pytest.mark.parametrize("name", [PAGES, PIECES])
 @pytest.mark.parametrize("damage", [corrupt_each_page, truncate_file])
 def test_damaged_cache_is_replaced_by_the_other_copy(job, name, damage):
