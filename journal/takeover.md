@@ -51,7 +51,7 @@ Each figure is one reclaim. The rows with three ran alternately with and without
 `--nodes 4 --ranks-per-node 2 --piece-size 56MB --large-factor 2`.
 
 "All costs" runs from the notice until the source has gone, about 8 s. The rate of undisturbed steps varied by 20 to 30% within a run, which is 0.6 T over that
-time. So this column can neither show nor refute 0.1 T. In the run with 0.92 the steps had slowed before the notice.
+time. So this column can neither show nor refute 0.1 T. In the run with 0.92 the steps were a quarter slower from the notice on, for an unknown reason; runs without a shadow had such periods too.
 
 In the last row 24 processes shared the machine's caches. The shadow slowed the job by a third, never gained, and was dropped after 2.6 s.
 Separate machines share no cache. `--takeover copy` switches shadows off.
