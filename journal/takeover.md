@@ -96,6 +96,10 @@ upwelling case (measured, one checkpoint each). That shortens the preload, which
   A switch now runs beside it. The replacement must then know that checkpoint's time at risk, or it would pause the job long after the commit.
 - A standby with a slow link kept the hold's only first copy until the source died. One whose load has outlasted a switch now counts as slow.
 - Seed 30000298: another group's first copy took the standby's link 6 ms before the standby's own source was free. A load that cannot wait now goes to any idle node.
+- On 64 machines no shadow ran, although the notice was 15 T. The standby had loaded after 8 s, but the slack that a shadow needs, and the wait for further notices,
+  followed the slowest links, which took about 24 s (inferred from the event log). They now follow the standby's own preload and the median. Only the simulator has
+  shown that fix. The other takeover there had a commit from before the model had allocated its state, so its transfer seemed too short for a shadow. That remains,
+  and so does a notice during a slow checkpoint, whose copies can use up the slack.
 - The first design stopped the source at a step boundary, with a limit for the shadow. The end of the log is simpler, saves two rounds, and needs no steps.
 
 ## What stands in the way

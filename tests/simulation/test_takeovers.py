@@ -146,3 +146,12 @@ def test_loss_of_either_side_at_any_point(side, kind):
         )
         assert len(select_entries(worlds[0], history.FaultInjected)) == 2
         assert list_counts(worlds, "relaunch_count") == [0]
+
+
+def test_slow_links_of_other_nodes_do_not_prevent_a_shadow():
+    """All nodes but the new spare, `node-4`, have measured 2.7 times its transfer time."""
+    slow_ids = tuple(f"node-{index}" for index in range(4))
+    faults = (Fault(1, "drain", "spare"), Fault(55, "reclaim", "follower", 15 * TRANSFER_SECONDS))
+    for world in run_long_transfers(*faults, slow_node_ids=slow_ids, slow_link_factor=2.7):
+        assert list_methods(world) == ["live"]
+        assert measure_stall(world) < 0.1

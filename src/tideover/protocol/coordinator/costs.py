@@ -55,6 +55,12 @@ class Costs:
         return compute_commit_latency(self.highest)
 
     @property
+    def median_latency_seconds(self) -> float:
+        """As `latency_seconds`, for a node with the median transfer time."""
+        seconds = self._median_transfer_seconds
+        return compute_commit_latency(replace(self.highest, transfer_seconds=seconds))
+
+    @property
     def transfer_timeout_seconds(self) -> float:
         """The time after which a checkpoint's copies count as stuck."""
         return 2 * self.latency_seconds + self._parameters.heartbeat_seconds

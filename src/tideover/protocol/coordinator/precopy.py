@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from tideover.protocol.coordinator.checkpoint import Checkpoints
 from tideover.protocol.coordinator.costs import Costs
 from tideover.protocol.coordinator.environment import Environment
@@ -16,6 +18,7 @@ from tideover.protocol.takeover_policy import (
     PRECOPY_SLACK_FACTOR,
     SHADOW_SLACK_FACTOR,
     compute_caught_up_lag,
+    compute_commit_latency,
     is_shadow_worthwhile,
 )
 
@@ -31,8 +34,16 @@ class Precopy:
     _checkpoints: Checkpoints
 
     def estimate_switch_seconds(self, takeover: Takeover, owner: Member) -> float:
-        """Return the longest time for a switch, given that any shadow predicts the pages."""
+        """Return the longest time for a switch, given that any shadow predicts the pages.
+
+        The safety margin allows for the slowest links. A switch uses only the standby's.
+        """
         seconds = self._costs.compute_first_copy_latency(owner)
+        standby = self._members.by_node.get(takeover.target.node_id)
+        if standby and takeover.preload_seconds:  # Its own measurement may not be reported yet.
+            transfer_seconds = max(takeover.preload_seconds, standby.measurements.transfer_seconds)
+            own_costs = replace(self._costs.highest, transfer_seconds=transfer_seconds)
+            seconds = min(seconds, compute_commit_latency(own_costs))
         progress = self._members.get_progress(takeover.target)
         if takeover.base_id is None or progress is None or progress.lag_seconds is None:
             return seconds
@@ -59,7 +70,8 @@ class Precopy:
         if takeover.phase == "preparing":
             takeover.enter_phase("preloading", now)
         if takeover.phase == "preloading" and standby.position == newest.checkpoint_id:
-            if not self._is_shadow_due(owner):
+            takeover.note_preload(now)
+            if not self._is_shadow_due(takeover, owner):
                 return False
             takeover.enter_phase("logging", now)
         attempt = self._checkpoints.attempt
@@ -80,12 +92,12 @@ class Precopy:
         if self._checkpoints.hold is not None or (is_late and standby.phase == "shadowing"):
             takeover.set_base(None)
 
-    def _is_shadow_due(self, owner: Member) -> bool:
+    def _is_shadow_due(self, takeover: Takeover, owner: Member) -> bool:
+        seconds = self.estimate_switch_seconds(takeover, owner)
         return (
             self._environment.parameters.uses_shadows
             and is_shadow_worthwhile(self._costs.get_node_costs(owner))
-            and owner.slack_seconds
-            > SHADOW_SLACK_FACTOR * self._costs.compute_first_copy_latency(owner)
+            and owner.slack_seconds > SHADOW_SLACK_FACTOR * seconds
         )
 
     def _watch_shadow(

@@ -28,6 +28,7 @@ class Takeover:
         base_id: The checkpoint from which the source logs and the shadow runs, while they should.
         is_speculative: The standby is needed only if the group's suspected node is lost. It stays
             in the phase "preparing", and its failure has no effect.
+        preload_seconds: The duration of the preload, once that has ended.
         first_lag: The time and the value of the shadow's first reported lag.
     """
 
@@ -36,6 +37,7 @@ class Takeover:
     phase: TakeoverPhase = "preparing"
     base_id: str | None = None
     is_speculative: bool = False
+    preload_seconds: float = 0.0
     first_lag: tuple[float, float] | None = None
     started_at: float = field(init=False)
 
@@ -59,6 +61,10 @@ class Takeover:
     def set_base(self, base_id: str | None) -> None:
         """Order the log and the shadow from the checkpoint `base_id`, or end both with None."""
         self.base_id, self.first_lag = base_id, None
+
+    def note_preload(self, now: float) -> None:
+        """The standby has loaded the newest commit."""
+        self.preload_seconds = max(self.preload_seconds, now - self.changed_at)
 
     def note_lag(self, lag_seconds: float, now: float) -> tuple[float, float]:
         """Apply a sample of the shadow, and return `first_lag`."""

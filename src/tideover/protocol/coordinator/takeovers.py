@@ -20,7 +20,6 @@ from tideover.protocol.messages import (
     InstanceOrder,
     Route,
     Source,
-    TakeoverPhase,
     TakeoverState,
 )
 from tideover.protocol.takeover_policy import SWITCH_SLACK_FACTOR
@@ -65,12 +64,16 @@ class Takeovers:
         if not self.can_delay_switch():
             return True
         is_awaited = any(item.is_precopying for item in self.by_group.values())
-        return not (is_awaited or self._is_burst_open(("preparing", "deferred")))
+        return not (is_awaited or self._is_burst_open())
 
     def is_base_due(self) -> bool:
-        """Return whether shadows wait for a checkpoint. A burst of takeovers shares one."""
-        is_needed = any(item.phase == "logging" for item in self.by_group.values())
-        return is_needed and not self._is_burst_open(("preparing", "preloading"))
+        """Return whether shadows wait for a checkpoint. Preloads that end soon share it."""
+        takeovers = self.by_group.values()
+        times = [item.changed_at for item in takeovers if item.phase == "logging"]
+        return bool(times) and (
+            self._environment.now - min(times) > self._costs.median_latency_seconds / 2
+            or not any(item.phase == "preloading" for item in takeovers)
+        )
 
     def can_delay_switch(self) -> bool:
         """Return whether each ready takeover has the time to wait."""
@@ -268,15 +271,12 @@ class Takeovers:
         owners = ((group, self._map.get_owner(group)) for group in self.list_ready_groups())
         return [(self.by_group[group], owner) for group, owner in owners if owner]
 
-    def _is_burst_open(self, awaited_phases: tuple[TakeoverPhase, ...]) -> bool:
-        """Return whether a takeover has just started, or is in `awaited_phases` and not overdue."""
+    def _is_burst_open(self) -> bool:
+        """Return whether a takeover has just started, or is about to be ready."""
         now, costs = self._environment.now, self._costs
         return any(
-            now - item.started_at < costs.latency_seconds
-            or (
-                item.phase in awaited_phases
-                and now - item.changed_at <= costs.transfer_timeout_seconds
-            )
+            now - item.started_at < costs.median_latency_seconds
+            or (not item.needs_hold and now - item.changed_at <= costs.transfer_timeout_seconds)
             for item in self.by_group.values()
             if not item.is_speculative
         )
