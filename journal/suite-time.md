@@ -58,3 +58,7 @@ no fault, four runs) took 4.9 to 6.1 s of CPU time before and 5.9 to 6.4 s after
 
 At 33d0ad4, 1,680 s of CPU time divided into local agents and their ranks (590 s), the workers themselves (290 s, half of it the
 simulator), launchers (210 s), their fork servers (120 s) and separate agents (120 s).
+
+## The job of 128 nodes runs alone
+
+It raises the load to over 200 on 32 cores (measured), at which another test has once timed out from starvation. A file lock now makes it wait for all other tests. Its size, faults and limits are unchanged.

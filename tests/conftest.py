@@ -2,6 +2,7 @@
 
 import compileall
 import contextlib
+import fcntl
 import gc
 import os
 import shutil
@@ -61,6 +62,18 @@ def pytest_configure(config):
     if not hasattr(config, "workerinput"):
         compileall.compile_dir(Path(tideover.__file__).parent, quiet=1)
         build_libraries()  # Inside a sandbox the package is read-only.
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_protocol(item):
+    """An `exclusive` test waits until no other runs. The wait precedes its timeout."""
+    with open(__file__) as lock_file:
+        is_exclusive = item.get_closest_marker("exclusive")
+        fcntl.flock(lock_file, fcntl.LOCK_EX if is_exclusive else fcntl.LOCK_SH)
+        try:
+            return (yield)
+        finally:
+            fcntl.flock(lock_file, fcntl.LOCK_UN)  # A forked child may still have the descriptor.
 
 
 def pytest_collection_finish():

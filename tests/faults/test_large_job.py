@@ -2,6 +2,8 @@
 
 import os
 
+import pytest
+
 from tests.harness.commands import TIMEOUT_SECONDS
 from tests.harness.fault_sequence import SQUEEZE_SHARE, FaultSequence
 from tests.harness.workload import LONG_TIMEOUT, Workload
@@ -21,6 +23,7 @@ def compute_node_count():
     return max(2, node_count // SQUEEZE_SHARE) * SQUEEZE_SHARE
 
 
+@pytest.mark.exclusive
 def test_reclaims_a_squeeze_and_losses(job):
     node_count = compute_node_count()
     job.workload = Workload(
