@@ -1,4 +1,4 @@
-# Huge pages by default
+# Huge pages
 
 ## Problem
 
@@ -6,7 +6,7 @@ Most hosts give transparent huge pages only on request, and compiled models do n
 
 ## Decision
 
-A rank gets `glibc.malloc.hugetlb=1` in `GLIBC_TUNABLES` unless the user has set that tunable. It needs glibc 2.35. The client's constructor follows the same
+The user asks for them with `glibc.malloc.hugetlb=1` in `GLIBC_TUNABLES`. It needs glibc 2.35. The client's constructor follows the same
 tunable and advises every static array that spans a huge page. An image already holds the advice of each mapping: after a takeover, 60 of a rank's 63 MB were huge again.
 `MADV_COLLAPSE` from the supervisor was rejected, since `process_madvise` needs a capability.
 
@@ -23,4 +23,9 @@ On a Xeon virtual machine beside other work, in turns, with 95% intervals. Both 
 
 **The expected 10 to 20% did not appear here.** The default was switched on after a first comparison, of two separate runs against MPICH, had suggested 7% for the large
 tiles and 5% for ROMS. The direct comparison above shows 1 to 4%, and no interval excludes zero. These ranks are small: a rank of the lab has 850 MB, and none of that size was timed.
-The default rests on the earlier probe. A model that touches large arrays sparsely should set `glibc.malloc.hugetlb=0`.
+
+## Why they are off by default
+
+Commit `edfb74ef` made them the default. An [independent test](independent-test-of-takeovers.md) then wrote one item in each row of `static double table[400][1 << 18]`,
+as a model with maximum dimensions does. The rank had 18 MB resident under `mpiexec` and 800 MB under tideover (measured), 44 times as much.
+Such a model would run out of memory only here, for a gain that no measurement has shown.

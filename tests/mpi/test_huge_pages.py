@@ -1,4 +1,4 @@
-"""A rank's static arrays have the advice for huge pages, also after a restore."""
+"""A rank's static arrays have the advice for huge pages on request, also after a restore."""
 
 import os
 
@@ -25,7 +25,7 @@ SECTIONS = {
 }
 
 
-@pytest.mark.parametrize(("tunables", "expected"), [("", b"1"), ("glibc.malloc.hugetlb=0", b"0")])
+@pytest.mark.parametrize(("tunables", "expected"), [("", b"0"), ("glibc.malloc.hugetlb=1", b"1")])
 def test_advice_follows_the_tunable_through_faults(sandbox_job, tunables, expected):
     job = sandbox_job.job
     build_model(job, "c", 8, **SECTIONS)

@@ -6,7 +6,7 @@ from pathlib import Path
 from tideover.agent.context import NodeContext
 from tideover.agent.sandboxes.step_limit import LIMIT_OFFSET, get_step_offset
 from tideover.agent.settings import NodeSettings
-from tideover.agent.startup.rank_environment import THREAD_COUNT_VARIABLES, add_huge_pages
+from tideover.agent.startup.rank_environment import THREAD_COUNT_VARIABLES
 from tideover.filesystem.settings import FileServerSettings
 from tideover.sandbox.environment import create_rank_environment
 from tideover.supervisor.messages import GroupSettings
@@ -24,7 +24,7 @@ def create_group_settings(
         group_size=parameters.group_size,
         rank_count=parameters.rank_count,
         commands=tuple(program.select_command(rank, parameters.rank_count) for rank in ranks),
-        environment=add_huge_pages(create_rank_environment(os.environ, program.passed_variables)),
+        environment=create_rank_environment(os.environ, program.passed_variables),
         stdin_path=None if context.settings.has_piped_stdin else program.stdin_path or os.devnull,
         may_reset_connections=program.may_reset_connections,
         mount_directory=str(mount_directory),

@@ -1,9 +1,8 @@
-"""The environment variables that make a rank's arithmetic equal on every node, and fast."""
+"""The environment variables that make a rank's arithmetic equal on every node."""
 
 import importlib
 import os
 import platform
-from collections.abc import Mapping
 from dataclasses import dataclass
 
 from tideover.errors import ConfigurationError
@@ -15,7 +14,6 @@ THREAD_COUNT_VARIABLES = (
     "MKL_NUM_THREADS",
     "NUMBA_NUM_THREADS",
 )
-_HUGE_PAGE_TUNABLE = "glibc.malloc.hugetlb="
 NATIVE_LEVEL = "native"
 NUMPY_CORE_MODULE = "numpy._core._multiarray_umath"
 
@@ -70,17 +68,6 @@ def get_rank_environment(cpu_level: str) -> dict[str, str]:
         _check_level(cpu_level)
         environment |= _get_level_variables(cpu_level)
     return environment
-
-
-def add_huge_pages(environment: Mapping[str, str]) -> dict[str, str]:
-    """Return `environment` with transparent huge pages for `malloc`, unless it has a choice.
-
-    The MPI client follows this tunable for static arrays. See journal/huge-pages.md.
-    """
-    tunables = list(filter(None, environment.get("GLIBC_TUNABLES", "").split(":")))
-    if not any(tunable.startswith(_HUGE_PAGE_TUNABLE) for tunable in tunables):
-        tunables.append(f"{_HUGE_PAGE_TUNABLE}1")
-    return {**environment, "GLIBC_TUNABLES": ":".join(tunables)}
 
 
 def list_supported_levels() -> list[str]:

@@ -1,4 +1,6 @@
-/* Gives static arrays huge pages if `malloc` has them. See journal/huge-pages.md. */
+/* Gives static arrays huge pages if `malloc` has them, with GLIBC_TUNABLES=glibc.malloc.hugetlb=1.
+   That gained 1 to 4% of a step. It is off by default, since sparsely used arrays took 44 times the
+   memory. Set it for large arrays that are used densely. See journal/huge-pages.md. */
 #define _GNU_SOURCE
 #include <link.h>
 #include <stdlib.h>
