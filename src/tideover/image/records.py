@@ -355,6 +355,10 @@ class _Header(msgspec.Struct):
     clocks: Clocks
 
 
+class _Descriptions(msgspec.Struct):
+    descriptions: list[Description]
+
+
 def encode_image(image: Image) -> bytes:
     return msgspec.msgpack.encode(image)
 
@@ -367,6 +371,15 @@ def decode_image(metadata: bytes | memoryview) -> Image:
 def read_clocks(metadata: bytes | memoryview) -> Clocks:
     """Return the values at which the clocks of the restoring sandbox must start."""
     return _decode_metadata(metadata, _Header).clocks
+
+
+def has_host_addresses(metadata: bytes | memoryview) -> bool:
+    """Return whether a restore may bind an abstract name or a port, which sandboxes share."""
+    return any(
+        (isinstance(state, UnixSocket) and state.address.startswith(b"\0"))
+        or (isinstance(state, NetworkSocket) and state.address is not None and not state.is_reset)
+        for state in (item.state for item in _decode_metadata(metadata, _Descriptions).descriptions)
+    )
 
 
 def _decode_metadata(metadata: bytes | memoryview, record_type: type[_Decoded]) -> _Decoded:

@@ -167,10 +167,11 @@ class LoadDone(InstanceEvent, frozen=True):
 class LoadFailed(InstanceEvent, frozen=True):
     """The cached bundle is corrupt, or output data that it refers to has no valid copy.
 
-    After a load from a source, the cause does not matter.
+    After a load from a source, the cause does not matter. With "precopy" the bundle is intact, but
+    must not be loaded while another instance of its group runs.
     """
 
-    cause: Literal["bundle", "output", "source"]
+    cause: Literal["bundle", "output", "source", "precopy"]
     message: str
 
 

@@ -62,6 +62,8 @@ class InstanceState:
         self._has_joined = False
         self._loading = ("", "")
         self._loading_copy_id: object = None
+        self._refused_precopy_id: str | None = None
+        self._hold_id: str | None = None  # That of the present hold or switch.
         self._cut: Cut | None = None
         self._source_capture: CaptureSummary | None = None
         self._base_id: str | None = None  # That of the order.
@@ -92,6 +94,9 @@ class InstanceState:
                 )
                 self.note_interruption(event.interrupted_step)
                 self._has_joined = False
+            case events.LoadFailed(cause="precopy") if phase == "loading":
+                self._update(phase="held")
+                self._refused_precopy_id = self._loading[0]
             case events.LoadFailed() if phase == "loading":
                 self._update(phase="held")
                 if not self._is_pull_cancelled:
@@ -143,6 +148,9 @@ class InstanceState:
     ) -> None:
         """Issue the instructions that the order calls for in the present phase."""
         header, self._committed_id = plan.header, directive.committed_id
+        self._hold_id = (
+            directive.cut.checkpoint_id if directive.cut and directive.cut.is_hold else None
+        )
         route = plan.routes[self._group]
         is_routed = route is not None and route.instance_id == self._id
         if is_routed != self.report.is_routed:
@@ -212,6 +220,8 @@ class InstanceState:
             return
         digest = self._cache.digests.get((order.position, self._group))
         is_loadable = order.position not in (self.unusable_id, self.report.launch_id)
+        is_precopy = not (self.report.is_routed or order.source or order.position == self._hold_id)
+        is_loadable &= not (is_precopy and order.position == self._refused_precopy_id)
         if order.source is None:
             is_loadable &= digest is not None and order.digest in (None, digest)
         if not is_loadable or order.position == self.report.failed_pull_id:
@@ -222,7 +232,7 @@ class InstanceState:
         self._loading_copy_id = self._cache.copy_ids.get((order.position, self._group))
         self._update(phase="loading", generation=None, position=None)
         self._update(has_returned=False, has_exited=False)
-        self._output.append(instructions.Load(self._id, order.position, order.source))
+        self._output.append(instructions.Load(self._id, order.position, order.source, is_precopy))
 
     def _resume(self, header: PlanHeader, ballot: Ballot) -> None:
         self._record(

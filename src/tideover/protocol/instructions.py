@@ -167,10 +167,12 @@ class Load(InstanceInstruction, frozen=True):
     Attributes:
         source: The node from which to pull the pages that the ranks lack. The bundle is then not
             in the cache, before or afterwards.
+        is_precopy: Another instance of the group may be running.
     """
 
     checkpoint_id: str
     source: Source | None = None
+    is_precopy: bool = False
 
 
 class PrepareLoad(InstanceInstruction, frozen=True):

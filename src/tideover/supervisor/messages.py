@@ -77,11 +77,13 @@ class Restore(Message, frozen=True):
     """Descriptors: a channel for `PagesMissing`, the ranks' pieces, and those of a `PageFiles`.
 
     That lacks pages only if the bundle `is_partial`. Answered by `Restored`.
+    `is_precopy` is that of `instructions.Load`.
     """
 
     checkpoint_id: str
     byte_counts: tuple[int, ...]
     is_partial: bool
+    is_precopy: bool = False
 
 
 class PagesMissing(Message, frozen=True):
@@ -183,11 +185,15 @@ class DropConnections(Message, frozen=True):
 
 
 class Restored(Message, frozen=True):
-    """The ranks hold at the cut of `step`. `corruption` says why the pieces could not be read."""
+    """The ranks hold at the cut of `step`. `corruption` says why the pieces could not be read.
+
+    If a pre-copy `is_refused`, no rank exists.
+    """
 
     step: int
     corruption: str | None = None
     is_at_boundary: bool = False
+    is_refused: bool = False
 
 
 class AtBoundary(Message, frozen=True):

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.filesystem.server import run_file_server
-from tideover.image import read_clocks
+from tideover.image import has_host_addresses, read_clocks
 from tideover.mpi.hosting.arena import Arena
 from tideover.mpi.service import create_arenas
 from tideover.mpi.settings import MpiSettings
@@ -129,12 +129,20 @@ def _run_supervisor(
             state = replace(state, first_runtime_descriptor=get_first_runtime_descriptor())
     supervisor = Supervisor(channel, settings, state, sandbox, mpi_settings, arenas)
     with supervisor.reporting_failures():
-        if reader is not None:
+        if reader is not None and restore is not None and _is_refused(restore, reader):
+            send_message(channel, messages.Restored(reader.step, is_refused=True))
+        elif reader is not None:
             supervisor.restore(reader, request_pages)
         del reader  # It maps the agent's buffers.
         for descriptor in descriptors:
             os.close(descriptor)
         supervisor.serve()
+
+
+def _is_refused(restore: messages.Restore, reader: GroupReader) -> bool:
+    """The running ranks may be on this host, where their next bind(2) would then fail."""
+    is_beside_ranks = restore.is_precopy and reader.state.is_launched
+    return is_beside_ranks and has_host_addresses(reader.get_section("image"))
 
 
 def _request_pages(descriptor: int, indices: dict[int, "array[int]"]) -> list[int]:

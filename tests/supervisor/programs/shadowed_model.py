@@ -6,6 +6,7 @@ group do in each step what a shadow cannot repeat.
 
 import os
 import random
+import socket
 import sys
 import time
 from pathlib import Path
@@ -19,6 +20,9 @@ rank, size, habit = world.rank, world.size, "".join(sys.argv[1:])
 is_last = rank == size - 1
 if is_last:
     os.mkdir("fields")
+address = f"\0{os.getcwd()}"[:100]
+if habit == "address" and rank == 0:
+    (holder := socket.socket(socket.AF_UNIX)).bind(address)
 world.Barrier()
 field, step, is_done = np.random.default_rng(rank).random(500_000), 0, False
 with open(f"log-{rank}", "w") as log, open("shared-log", "a") as shared_log:
@@ -41,6 +45,13 @@ with open(f"log-{rank}", "w") as log, open("shared-log", "a") as shared_log:
             noise = np.random.default_rng().random(500_000)
             for _ in range(random.SystemRandom().randrange(4)):
                 MPI.COMM_SELF.Barrier()
+        if habit == "address" and rank == 0 and Path("RELEASE").exists():
+            holder.close()
+            for _ in range(100):  # A standby may hold the address for only a part of a step.
+                with socket.socket(socket.AF_UNIX) as holder:
+                    holder.bind(address)
+                time.sleep(0.002)
+            print("the address is free", file=sys.stderr, flush=True)
         time.sleep(0.05 * (is_last and "STEP_COUNT" not in os.environ))
         step += 1
         is_done = world.bcast(

@@ -29,8 +29,8 @@ from tideover.agent.sandboxes.step_timer import StepTimer
 from tideover.agent.supervisor_messages import ErrorTextPrinted, LinesPrinted
 from tideover.errors import CorruptDataError
 from tideover.protocol import events, instructions
-from tideover.protocol.identifiers import NO_EPOCH, BundleKey, Epoch
-from tideover.protocol.messages import Failure, Plan, Progress, Source
+from tideover.protocol.identifiers import NO_EPOCH, Epoch
+from tideover.protocol.messages import Failure, Plan, Progress
 from tideover.protocol.steps import Stage, get_stage, get_step
 from tideover.store.checkpoints import compute_bundle_digest
 from tideover.supervisor import messages
@@ -106,7 +106,7 @@ class SandboxInstance:
                 )
                 self.cuts.start_capture(instruction, capture)
             case instructions.Load():
-                self._start_load((instruction.checkpoint_id, self.group), instruction.source)
+                self._start_load(instruction)
             case instructions.CancelPull():
                 if self._pull is not None:
                     self._pull.cancel()
@@ -242,13 +242,13 @@ class SandboxInstance:
         self._end_incarnation()
         self._start_sandbox()
 
-    def _start_load(self, key: BundleKey, source: Source | None) -> None:
-        context = self._context
+    def _start_load(self, request: instructions.Load) -> None:
+        context, key, source = self._context, (request.checkpoint_id, self.group), request.source
         self.prepare_load()
         self.shadowing.is_shadow, self._pull = False, None
         if source is None:
             bundle = context.cache.pin(key)
-            self._load_task = context.tasks.start(self._load(bundle))
+            self._load_task = context.tasks.start(self._load(bundle, is_precopy=request.is_precopy))
             self._load_task.add_done_callback(lambda _: context.cache.unpin(bundle))
         else:
             self._pull = PartialFetch(context, key, source)
@@ -264,7 +264,9 @@ class SandboxInstance:
             else:
                 await self._load(bundle, pull.fetch_pages)
 
-    async def _load(self, bundle: Bundle, supply_pages: PageSupplier | None = None) -> None:
+    async def _load(
+        self, bundle: Bundle, supply_pages: PageSupplier | None = None, *, is_precopy: bool = False
+    ) -> None:
         """Restore the pinned `bundle` after `prepare_load`, and submit the result.
 
         With `supply_pages` the bundle is partial, and has just been verified.
@@ -275,7 +277,8 @@ class SandboxInstance:
             await load.verify_pieces()
             async with load.open_pages(len(self.ranks)) as descriptors:
                 await self._reset_ranks()
-                incarnation, request = self._use_sandbox(), load.create_request(len(self.ranks))
+                incarnation = self._use_sandbox()
+                request = load.create_request(len(self.ranks), is_precopy=is_precopy)
                 self.files.load((bundle.buffers[-1], bundle.byte_counts[-1]), bundle.key[0])
                 reply = incarnation.call(request, messages.Restored, descriptors)
                 restored = await load.wait_for_restore(reply, self.files)
@@ -288,6 +291,11 @@ class SandboxInstance:
         except ConnectionError:
             pass  # `_handle_exit` reports it.
         else:
+            if restored.is_refused:
+                self.prepare_load()
+                message = "a rank has bound an address of the host"
+                self._submit(events.LoadFailed(self.instance_id, "precopy", message))
+                return
             self.cuts.is_at_boundary = restored.is_at_boundary
             digest = supply_pages and compute_bundle_digest(bundle.key, bundle.entries.result())
             self._submit(events.LoadDone(self.instance_id, restored.step, interrupted_step, digest))

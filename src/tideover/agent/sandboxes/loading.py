@@ -62,9 +62,10 @@ class BundleLoad:
                 pieces = [buffer.descriptor for buffer in self._bundle.buffers[:rank_count]]
                 yield [supervisor_end.fileno(), *pieces, *store_descriptors]
 
-    def create_request(self, rank_count: int) -> messages.Restore:
+    def create_request(self, rank_count: int, *, is_precopy: bool) -> messages.Restore:
         byte_counts = tuple(self._bundle.byte_counts[:rank_count])
-        return messages.Restore(self._bundle.key[0], byte_counts, self._supply_pages is not None)
+        is_partial = self._supply_pages is not None
+        return messages.Restore(self._bundle.key[0], byte_counts, is_partial, is_precopy)
 
     async def wait_for_restore(
         self, reply: Awaitable[messages.Restored], files: FileService
