@@ -187,7 +187,43 @@ takes those over. On a real link the commit waits for the link: 20 GB at 25 Gbit
 The index and 48 streams were not measured on 48 cores. Each step from the capture to the first page
 waits up to a scheduler tick for a busy core, about 50 ms in all, which matters only for small states.
 
-With ample memory the store is not frugal. Under ROMS, machines of 32 GB peaked at 23.5 GB for 2.4 GB
-of state ([where the time goes](where-the-time-goes.md)), and each agent spent 39 s clearing pages. The
-memory file keeps its peak size within the budget, and it holds free slots for a whole capture beside
-the bundles of flushes and second replicas. How much each of those contributed was not measured.
+## Growth with ample memory
+
+Under ROMS, machines of 32 GB peaked at 23.5 GB ([where the time goes](where-the-time-goes.md)), and
+each agent spent 39 s clearing pages. A bundle had 2.8 GB, and the ranks about 3.5 GB with their zero
+and repeated pages. The median machine's recording shows three large steps: 6.7 GB when the ranks had
+allocated (the intended reserve of twice their size), and 3.8 and 4.0 GB *between a capture and its
+commit*, which took 28 s. The memory file keeps its peak, so every excess reservation stayed.
+
+Four causes, each with a test in `tests/agent/test_page_store.py`. The memory file in MiB, measured:
+
+| Cause | Change | Before | After, at most |
+|---|---|---|---|
+| A node that waited for a commit reserved the next checkpoint's slots beside both generations. | It reserves after the commit has freed one. | Grows past 64 at the second checkpoint | 64 after four |
+| The reserve counted repeated pages, which share a slot. | It counts distinct pages. | 36 | 20 |
+| Runs of fewer than 16 free slots were reused only at the budget. | They are reused before the file grows. | 22, where the test stops | 16 after ten |
+| Concurrent reservations each grew the file by the whole shortfall. | Each stops at its target size. | 368 | 192 |
+
+A reservation also counted released pages as used, and now collects them first.
+
+The compiled stencil with 256 MiB a node and d = 0.9 needs 2 + 2d = 3.8 states in the file. It ran for
+12 to 15 commits with a reclaim and a kill, and with one node's fetches delayed by 2.5 s. Old and new
+ran at the same time on different cores. The fullest node's file in states, measured:
+
+| Job | Before | After |
+|---|---|---|
+| 2 nodes, no later flush; without the fourth change | 4.8, 4.8 | 4.0, 4.6 (the trace showed the fourth cause) |
+| 2 nodes, a flush every 12 s; with only the first and third change | 5.8 | 5.6, 4.9 |
+| 3 nodes, where the delay gives a node a second replica; cut off during the recovery | 6.1 | 6.3 |
+
+So these small jobs gain little: their commits follow the copies at once, and their pages are distinct.
+**ROMS on 64 machines was not run again.** Projected for a machine with one replica: 4 bundles of
+2.8 GB and 4.7 GB of processes, or 16 GB instead of 21 to 23.5.
+
+What remains is held or expected bundles. A second replica adds 1 + d states, and a flush that outlasts
+a commit up to 2d. The file does not shrink afterwards while it is within the budget. A capture still
+takes a slot for each page of the ranks, so the file has at least 3 states however small d is.
+
+A wrong guess: the sum of the processes' PSS rises by one state after a restore. A retainer shares its
+rank's address space, so both report the same pages. The slower transfers after repeated kills in
+`benchmarks.recovery` were not examined.

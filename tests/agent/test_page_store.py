@@ -19,7 +19,7 @@ from tests.agent.caches import (
     stage_pages,
 )
 from tideover.agent.cache.buffers import CacheTruncatedError
-from tideover.agent.cache.bundles import SCRUB_SLICE_COUNT
+from tideover.agent.cache.bundles import GROWTH_PAGES, SCRUB_SLICE_COUNT
 from tideover.agent.cache.cores import RankCores
 from tideover.agent.cache.page_index import PageIndex, list_slots
 from tideover.agent.cache.spill import prepare_capture, shrink_cache
@@ -130,6 +130,85 @@ def test_captures_stay_in_a_memory_that_holds_the_changed_pages(tmp_path, budget
             await prepare_capture(cache)
             assert await read_pages(cache, bundle) == [create_state(step)]
             assert cache.pool.memory_bytes <= budget_pages * PAGE_BYTES
+
+    asyncio.run(run())
+
+
+def get_resident_bytes(cache):
+    return os.fstat(cache.page_store.descriptors[0]).st_blocks * 512
+
+
+def test_memory_file_does_not_grow_while_a_commit_is_pending(tmp_path):
+    """Group 1 stands for the replica. With d = 0.5, the bundles take 2 + 2d states."""
+    cache = create_context(tmp_path).cache
+    cache.local_groups = {0}
+    page_count = 4096
+
+    def create_group_state(step, group):
+        first_values = (1 + 10**6 * group, 1 + 10**6 * group + step * page_count)
+        return create_pages(item + at for item in first_values for at in range(page_count // 2))
+
+    async def run():
+        for step in range(1, 5):
+            await capture_pages(cache, (str(step), 0), create_group_state(step, 0))
+            await capture_pages(cache, (str(step), 1), create_group_state(step, 1))
+            resident_bytes = get_resident_bytes(cache)
+            await prepare_capture(cache)
+            assert step == 1 or get_resident_bytes(cache) == resident_bytes
+            for group in (0, 1):
+                cache.release((str(step - 1), group))
+            await prepare_capture(cache)
+            assert cache.page_store.index.memory.free_count >= page_count
+        # The first bundles have no base, so d is estimated as 1 once.
+        assert get_resident_bytes(cache) <= 4 * page_count * PAGE_BYTES
+
+    asyncio.run(run())
+
+
+def test_memory_file_has_no_reserve_for_the_repeated_pages_of_replicas(tmp_path):
+    cache = create_context(tmp_path).cache
+    cache.local_groups = {0}
+    states = [create_pages(range(first, first + 512)) * 8 for first in (1, 1001)]
+
+    async def run():
+        for group, state in enumerate(states):
+            await capture_pages(cache, ("a", group), state)
+        await prepare_capture(cache)
+        assert get_resident_bytes(cache) <= len(states[0]) + 2 * 512 * PAGE_BYTES
+
+    asyncio.run(run())
+
+
+def test_concurrent_reservations_share_the_growth_of_the_memory_file(tmp_path):
+    cache = create_context(tmp_path).cache
+    cache.pool.update_budget()
+    cache.cores.choose_share_count = lambda: 1
+    page_count = 8 * GROWTH_PAGES
+
+    async def run():
+        await asyncio.gather(*(cache.reserve_slots(page_count) for _ in range(3)))
+
+    asyncio.run(run())
+    assert page_count <= cache.page_store.index.memory.free_count
+    # Two calls can see another's growth as used, and can each exceed the target by one step.
+    assert get_resident_bytes(cache) <= (page_count + 4 * GROWTH_PAGES) * PAGE_BYTES
+
+
+def test_scattered_free_slots_are_reused_before_the_memory_file_grows(tmp_path):
+    """Each step changes a random half of the pages, so the runs of free slots are short."""
+    cache = create_context(tmp_path).cache
+    cache.local_groups = {0}
+    generator, values = np.random.default_rng(0), np.arange(1, 2049)
+
+    async def run():
+        for step in range(1, 11):
+            values[generator.random(len(values)) < 0.5] += len(values)
+            state = create_pages(values.tolist())
+            bundle = await capture_pages(cache, (str(step), 0), state)
+            cache.release((str(step - 1), 0))
+            await prepare_capture(cache)
+            assert await read_pages(cache, bundle) == [state]
+            assert get_resident_bytes(cache) <= 2 * len(state)
 
     asyncio.run(run())
 

@@ -142,13 +142,20 @@ class BundleCache:
     async def reserve_slots(self, page_count: int) -> None:
         """Grow the memory file on all cores, until it has `page_count` free slots."""
         store = self.page_store
+        if store.index.has_garbage:
+            await self.cores.run_share(None, store.index.collect_garbage)
         if self.pool.is_budget_invalid:
             await self.cores.run_share(None, self.pool.update_budget, MAX_BUDGET_AGE_SECONDS)
         missing_count = min(page_count, store.memory_room_slots) - store.index.memory.free_count
-        starts = range(0, missing_count, GROWTH_PAGES)
-        await self.run_evenly(
-            store.grow_memory, [min(GROWTH_PAGES, missing_count - start) for start in starts]
-        )
+        target_count = store.index.memory.slot_count + missing_count
+
+        def grow_memory(start: int) -> bool:
+            """The growth by a concurrent call counts too."""
+            remaining_count = target_count - store.index.memory.slot_count
+            count = min(GROWTH_PAGES, missing_count - start, remaining_count)
+            return count > 0 and store.grow_memory(count)
+
+        await self.run_evenly(grow_memory, list(range(0, missing_count, GROWTH_PAGES)))
 
     async def open_staging(self, group: int, page_bound: int) -> Staging:
         """Return room for a capture of at most `page_bound` pages. Acquire its buffers first."""
@@ -156,8 +163,6 @@ class BundleCache:
         store.check_size()
         if not self.pool.own_bundle_bytes:
             self.pool.set_own_bundle_bytes(page_bound * PAGE_BYTES)
-        if store.index.has_garbage:
-            await self.cores.run_share(None, store.index.collect_garbage)
         await self.reserve_slots(page_bound)
         extents = await self.cores.run_share(None, store.take_slots, page_bound)
         base = self.find_newest(group)

@@ -63,6 +63,16 @@ def estimate_replica_pages(cache: BundleCache) -> int:
     return max(_estimate_new_pages(cache, groups), cache.refused_bytes // PAGE_BYTES)
 
 
+def estimate_stored_pages(cache: BundleCache) -> int:
+    """Return how many slots the next bundles of all groups will add. Equal pages share one."""
+    page_count = 0
+    for group in {group for _, group in cache.bundles}:
+        if bundle := cache.find_newest(group):
+            distinct_count = sum(entry.page_count for entry in bundle.entries.result())
+            page_count += min(distinct_count, _estimate_new_pages(cache, {group}))
+    return page_count
+
+
 def _estimate_new_pages(cache: BundleCache, groups: set[int]) -> int:
     page_count = 0
     for bundle in filter(None, map(cache.find_newest, groups)):

@@ -40,7 +40,7 @@ from tideover.support.libc import create_memory_file, get_address
 from tideover.support.units import format_size
 
 HUGE_PAGE_SLOTS = HUGE_PAGE_BYTES // PAGE_BYTES
-# The memory file grows, while it can, rather than give shorter extents.
+# Shorter runs of free memory slots are allocated last, but before the file grows.
 MIN_MEMORY_RUN_PAGES = 16
 # The disk file grows, while it can, rather than take shorter writes.
 MIN_DISK_RUN_PAGES = 64
@@ -129,6 +129,8 @@ class PageStore:
         for tier, min_run_pages, grow in tiers[not may_use_memory : 1 + may_use_disk]:
             while missing_count := count_missing(tier):
                 parts.append(index.take_extents(tier, missing_count, min_run_pages))
+                if tier is index.memory and tier.free_count and count_missing(tier):
+                    parts.append(index.take_extents(tier, count_missing(tier)))
                 if (missing_count := count_missing(tier)) and not grow(missing_count):
                     parts.append(index.take_extents(tier, missing_count))
                     break

@@ -15,6 +15,7 @@ from tideover.agent.cache.capacity import (
     count_pinned_copies,
     estimate_capture_pages,
     estimate_replica_pages,
+    estimate_stored_pages,
 )
 from tideover.agent.cache.page_index import PageIds
 from tideover.agent.cache.page_store import PageStore
@@ -64,10 +65,10 @@ async def prepare_capture(cache: BundleCache) -> None:
             await run_in_thread(store.trim_disk, cache.pool.own_bundle_bytes // PAGE_BYTES)
         await _compress_pages(cache, page_count + estimate_replica_pages(cache))
         await cache.scrub_pages()
-        if not cache.stagings:
+        if not (cache.stagings or cache.transfer_count or _is_commit_pending(cache)):
             newest = filter(None, map(cache.find_newest, cache.local_groups))
             bound = sum(len(ids) for item in newest for ids in item.pages.ids)
-            await cache.reserve_slots(max(bound, page_count + estimate_replica_pages(cache)))
+            await cache.reserve_slots(max(bound, estimate_stored_pages(cache)))
 
 
 async def prepare_full_capture(cache: BundleCache, group: int) -> None:
@@ -117,6 +118,12 @@ async def shrink_cache(cache: BundleCache) -> None:
                 with cache.unpinning(cache.pin(key)):
                     await _move_pieces(cache, bundle)
                 await run_in_thread(pool.free_excess_buffers)
+
+
+def _is_commit_pending(cache: BundleCache) -> bool:
+    """Return whether a group has two bundles, of which a commit or an abort will free one."""
+    groups = [group for (_, group), bundle in cache.bundles.items() if not bundle.is_flushing]
+    return len(groups) > len(set(groups))
 
 
 async def _spill_pages(cache: BundleCache, room_slots: int) -> None:
