@@ -15,6 +15,7 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [A trial of compiled models](compiled-trial.md)
 - [A try of the AWS manual](aws-trial.md)
 - [All-to-all routes](all-to-all.md)
+- [An independent test of takeovers](independent-test-of-takeovers.md)
 - [Attributes that `state_dict()` omits](omitted-attributes.md)
 - [Audit of the promises](promise-audit.md)
 - [Baseline](baseline.md)
@@ -40,7 +41,7 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [Forwarding an unmodified model's MPI calls](forwarded-calls.md)
 - [GROMACS and a coupled model](coupled-models.md)
 - [Hidden state](hidden-state.md)
-- [Huge pages by default](huge-pages.md)
+- [Huge pages](huge-pages.md)
 - [Images of process trees](images-of-process-trees.md)
 - [Independent check of the promises](promise-check.md)
 - [Independent test with new programs](independent-test-of-programs.md)
