@@ -64,3 +64,9 @@ revocation waits for two failure timeouts, and it had set the long one. They now
 New test files; part of the changes to `tests/image/driver.py`; tests that were only added to an existing file, beyond a reading; and
 unchanged tests other than those named here. The reviewer ran the tests that it changed and the audit's one seed, on a loaded
 machine. It did not run the soak, and did not put defects into the product to confirm that the added cases fail.
+
+## A later change
+
+`test_job_is_deleted_from_a_full_store[fresh]` timed out in two of six runs. It needs the deleted job to free more than the next one takes, and the store now compresses its `arange`:
+45 to 48 MB against 44 to 46 (measured). The array is now random, at its former size. Another reviewer (a language model) rejected a first version that also doubled it, which could have hidden a leak,
+and asked for the added assertion that the first job's checkpoints are gone.

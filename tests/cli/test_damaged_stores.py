@@ -49,15 +49,19 @@ def start_small_store(job):
 
 @with_deletions
 def test_job_is_deleted_from_a_full_store(job, is_fresh):
-    job.write_program(setup='state["field"] = np.arange(2e6)', step_count=5)
+    # The store compresses pages, so only random ones are certain to take their size there.
+    setup = 'state["field"] = np.random.default_rng(0).random(2_000_000)'
+    job.write_program(setup=setup, step_count=5)
     fill_store = start_small_store(job)
     require_success(job.start_model(), "the job finishes")
+    (checkpoint_directory,) = (job.store_path / "job" / "checkpoints").iterdir()
     fill_store()
     job.write_program(step_count=5)  # The next job must fit into the room that becomes free.
     command = delete_job(job, is_fresh)
     assert command.returncode == 0, command.describe_result()
     status = job.read_status()
     assert (status and status.state) == ("finished" if is_fresh else None)
+    assert not checkpoint_directory.exists()
 
 
 def test_silence_on_a_full_store_is_no_proof_that_the_job_has_ended(job):
