@@ -78,7 +78,7 @@ undisturbed ones, so the defaults stay at the better-sampled 2.1 and 2.5.
 
 ## The present model
 
-Measured, with the command and the method of [the manual](../docs/planning.md#accuracy). The steps sleep, except in `computing`,
+Measured, with the command and the method of [the manual](../docs/planning.md#the-model). The steps sleep, except in `computing`,
 which ran once.
 
 | Case: nodes x ranks, state per node, faults | Seed | Predicted | Measured | Error | Wall time (s): predicted, measured | Capacity wait (s): predicted, measured |

@@ -1,4 +1,4 @@
-"""Flattens a state into named arrays. docs/format.md states the rules."""
+"""Flattens a state into named arrays. docs/format.md summarizes the rules."""
 
 import re
 import unicodedata
