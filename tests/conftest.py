@@ -7,6 +7,7 @@ import gc
 import os
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import hypothesis
@@ -16,7 +17,9 @@ import tideover
 from tests.harness.driver import RANK_VARIABLES, JobDriver
 from tests.harness.loopback_s3 import S3Endpoint
 from tests.harness.sandbox_job import SandboxJob
-from tideover.native.build import build_libraries
+from tideover.forwarding import build as forwarding_build
+from tideover.mpi.interface import build as client_build
+from tideover.native import build as native_build
 
 # No installation can remove these causes.
 HARDWARE_SKIP_REASONS = (
@@ -61,7 +64,10 @@ def pytest_configure(config):
     # Where PYTHONDONTWRITEBYTECODE is set, every command would compile the package again.
     if not hasattr(config, "workerinput"):
         compileall.compile_dir(Path(tideover.__file__).parent, quiet=1)
-        build_libraries()  # Inside a sandbox the package is read-only.
+        # A sandbox cannot write these, and a test's timeouts do not allow for a compilation.
+        builds = (native_build, client_build, forwarding_build)
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(lambda module: module.build_libraries(), builds))
 
 
 @pytest.hookimpl(wrapper=True, tryfirst=True)
