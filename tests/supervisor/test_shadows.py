@@ -7,52 +7,86 @@ from tests.harness import gated_jobs as gated
 from tideover.protocol import history
 
 PROGRAM = Path(__file__).with_name("programs") / "shadowed_model.py"
+CANCELLED = "it was cancelled"
+MAX_TAKEOVER_COUNT = 8
 
 
-def run_through_takeover(sandbox_job, ranks_per_node, *arguments, after_commit=lambda: None):
-    """Return the end of the first group's shadow or None, once the results are verified."""
+def start_model(sandbox_job, ranks_per_node, *arguments):
+    """Return after a commit of the model, which runs until `finish_and_compare`."""
     job = sandbox_job.job
     sandbox_job.add_programs(PROGRAM)
     bandwidth = f"{10 * ranks_per_node}MB/s"
     sandbox_job.start(2, ranks_per_node, "--link-bandwidth", bandwidth, PROGRAM.name, *arguments)
     job.wait_for_step(8)
     sandbox_job.commit()
-    (inbox := job.output_path.with_name("inbox")).mkdir(exist_ok=True)
-    after_commit()
+    job.output_path.with_name("inbox").mkdir(exist_ok=True)
+
+
+def reclaim_first_group(job):
+    """Return the takeover's method and its `ShadowEnded` entries, after 20 further steps."""
+    takeover_count = len(job.list_takeover_methods())
+    end_count = len(job.read_events(history.ShadowEnded))
     status = gated.reclaim(job, gated.find_node(gated.wait_for_commit(job, 0), 0))
+    takeover = job.wait_for_events(history.TakeoverFinished, takeover_count + 1)[-1]
+    # The standby records this after the end of its shadow.
+    job.wait_for_events(history.Resumed, predicate=lambda item: item.node_id == takeover.target_id)
     job.wait_for_step(status.step + 20)
-    (inbox / "STOP").touch()
+    return takeover.method, job.read_events(history.ShadowEnded)[end_count:]
+
+
+def reclaim_until_shadow_ends(job):
+    """Return the method and the shadow's problem of the first takeover whose shadow ends itself.
+
+    After a stall of any process, the coordinator rightly starts no shadow or drops it.
+    tests/simulation/test_takeovers.py checks those decisions in virtual time.
+    """
+    for _ in range(MAX_TAKEOVER_COUNT):
+        method, ends = reclaim_first_group(job)
+        if ends and (method == "live" or ends[0].problem not in (None, CANCELLED)):
+            return method, ends[0].problem
+    raise AssertionError(f"no shadow ran to its end in {MAX_TAKEOVER_COUNT} takeovers")
+
+
+def finish_and_compare(sandbox_job, *arguments):
+    job = sandbox_job.job
+    (job.output_path.with_name("inbox") / "STOP").touch()
     summary = sandbox_job.finish()
 
     job.environment["STEP_COUNT"] = str(job.read_output()["shared-log"].count(b"\n"))
     sandbox_job.assert_equal_to_mpiexec(sys.executable, PROGRAM.name, *arguments)
     assert summary["rollback_count"] == 0
-    return next(iter(job.read_events(history.ShadowEnded)), None)
 
 
 def test_shadow_follows_messages_and_files_to_the_switch(sandbox_job):
-    assert run_through_takeover(sandbox_job, 2).problem is None
-    assert sandbox_job.job.list_takeover_methods() == ["live"]
+    start_model(sandbox_job, 2)
+    assert reclaim_until_shadow_ends(sandbox_job.job) == ("live", None)
+    finish_and_compare(sandbox_job)
 
 
 def test_shadow_that_diverges_costs_only_time(sandbox_job):
-    run_through_takeover(sandbox_job, 1, "random")
+    start_model(sandbox_job, 1, "random")
+    reclaim_first_group(sandbox_job.job)
+    finish_and_compare(sandbox_job, "random")
     assert len(sandbox_job.job.list_takeover_methods()) == 1
 
 
 def test_shadow_ends_before_it_uses_an_outside_socket(sandbox_job):
-    assert "socket" in run_through_takeover(sandbox_job, 1, "socket").problem
+    start_model(sandbox_job, 1, "socket")
+    _, problem = reclaim_until_shadow_ends(sandbox_job.job)
+    finish_and_compare(sandbox_job, "socket")
+    assert "socket" in problem
     steps = gated.read_trace(sandbox_job.job, 0)
     assert steps == list(range(len(steps)))
 
 
 def test_standby_takes_no_address_from_the_running_ranks(sandbox_job):
     job = sandbox_job.job
+    start_model(sandbox_job, 1, "address")
+    (job.output_path.with_name("inbox") / "RELEASE").touch()
+    job.wait_until(lambda: "the address is free" in job.launcher.stderr, "the release")
 
-    def release_address():
-        (job.output_path.with_name("inbox") / "RELEASE").touch()
-        job.wait_until(lambda: "the address is free" in job.launcher.stderr, "the release")
+    reclaim_first_group(job)
 
-    run_through_takeover(sandbox_job, 1, "address", after_commit=release_address)
+    finish_and_compare(sandbox_job, "address")
     assert len(job.list_takeover_methods()) == 1
     assert "already in use" not in job.launcher.stderr
