@@ -7,6 +7,7 @@ import struct
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
+import msgspec
 import numpy as np
 
 from tideover.agent.cache.buffers import BufferPool
@@ -57,7 +58,7 @@ async def add_bundle(cache, key, pieces, staging=None):
     return bundle
 
 
-async def stage_pages(cache, key, *contents):
+async def stage_pages(cache, key, *contents, step_word=0):
     """Copy pages as the ranks do. Return a piece for each of `contents`, and the staging."""
     staging = await cache.open_staging(key[1], sum(map(len, contents)) // PAGE_BYTES)
     table, *files = staging.descriptors
@@ -76,15 +77,17 @@ async def stage_pages(cache, key, *contents):
         sequence = [ZERO_PAGE if item == ZERO_DIGEST else at for at, item in enumerate(digests)]
         tables = struct.pack(f"<{2 * count}IQQQ8s", *locations, *sequence, 0, count, count, MAGIC)
         section = b"".join(digests) + tables
-        buffer = memoryview(bytearray(compute_piece_bound(len(section))))
+        buffer = memoryview(bytearray(compute_piece_bound(len(section), PAGE_BYTES)))
         writer = PieceWriter(buffer, PieceLabel("id", *key, index), 0)
         writer.add_section("pages", section)
+        if step_word:
+            writer.add_section("group", msgspec.msgpack.encode({"steps": [step_word]}))
         pieces.append(buffer[: writer.finish()])
     return pieces, staging
 
 
-async def capture_pages(cache, key, *contents):
-    return await add_bundle(cache, key, *await stage_pages(cache, key, *contents))
+async def capture_pages(cache, key, *contents, **options):
+    return await add_bundle(cache, key, *await stage_pages(cache, key, *contents, **options))
 
 
 async def read_pages(cache, bundle):

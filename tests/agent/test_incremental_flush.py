@@ -16,14 +16,15 @@ from tideover.agent.cache.store_transfer import StoreFetch, Upload
 from tideover.checkpoint.pages import PAGE_BYTES
 from tideover.errors import CorruptDataError, StoreError
 from tideover.protocol.records import Commit, KeepPolicy
-from tideover.store import pack_plan
+from tideover.protocol.steps import Stage, encode_step
+from tideover.store import pack_plan, pack_reuse
 from tideover.store.checkpoints import CheckpointStore
 from tideover.store.commit_log import CommitLog
 from tideover.store.packs import find_digests
 from tideover.store.throttle import TokenBucket
 
 PACK_PAGES = 16
-CONTEXT_NAMES = ("job_id", "store", "cache", "outbound", "save_events")
+CONTEXT_NAMES = ("job_id", "store", "cache", "outbound", "inbound", "save_events", "record")
 
 
 @pytest.fixture(autouse=True)
@@ -44,18 +45,18 @@ class FlushedJob:
         self.log, self.checkpoints = CommitLog(self.store), CheckpointStore(self.store, "id")
         self.contents, self.uploaded_counts = {}, []
 
-    async def capture(self, values):
+    async def capture(self, values, **options):
         """Return the bundle's key. Only the first holder has the previous bundle meanwhile."""
         key, middle = (f"1-0-{len(self.contents) + 1}", 0), len(values) // 2
         self.contents[key[0]] = list(map(caches.create_pages, (values[:middle], values[middle:])))
         for holder in self.holders:
             old_keys = list(holder.cache.bundles)
             if holder is self.holders[0]:
-                await caches.capture_pages(holder.cache, key, *self.contents[key[0]])
+                await caches.capture_pages(holder.cache, key, *self.contents[key[0]], **options)
             for old_key in old_keys:
                 holder.cache.release(old_key)
             if holder is not self.holders[0]:
-                await caches.capture_pages(holder.cache, key, *self.contents[key[0]])
+                await caches.capture_pages(holder.cache, key, *self.contents[key[0]], **options)
         return key
 
     async def start_upload(self, key, holder_index=0, call_count=math.inf):
@@ -118,7 +119,8 @@ class FlushedJob:
 
     async def flush(self, values, stage="steps"):
         """Return the number of uploaded pages."""
-        key, self.uploaded_counts = await self.capture(values), []
+        step_word = encode_step(Stage.RETURNED if stage == "return" else Stage.STEPS, 0)
+        key, self.uploaded_counts = await self.capture(values, step_word=step_word), []
         self.commit(key, "memory", stage)
         await self.upload(key)
         self.commit(key, "store", stage)
@@ -127,6 +129,12 @@ class FlushedJob:
 
     def list_packs(self, checkpoint_id):
         return sorted(self.directory.glob(f"job/checkpoints/id/{checkpoint_id}/0/*"))
+
+    def count_shared_files(self, *checkpoint_ids):
+        first, second = (
+            {p.stat().st_ino for p in self.list_packs(item)} for item in checkpoint_ids
+        )
+        return len(first & second)
 
     async def check_restore(self, checkpoint_id):
         context = create_context(self.directory)
@@ -151,14 +159,73 @@ def test_flush_uploads_the_changed_pages_once_two_checkpoints_are_stored(tmp_pat
     asyncio.run(run())
 
 
-def test_return_of_job_run_reuses_the_packs_of_its_predecessor(tmp_path):
+def damage_pages(path):
+    """Keep the table, and the inode that other checkpoints may share."""
+    data = path.read_bytes()
+    path.write_bytes(data[-(len(data) % PAGE_BYTES) :].rjust(len(data), b"\0"))
+    return data
+
+
+@pytest.mark.parametrize(("flush_count", "expected_count"), [(1, 128), (2, 64), (3, 64)])
+def test_return_of_job_run_shares_no_pack_with_its_predecessor(
+    tmp_path, flush_count, expected_count
+):
     async def run():
         await job.capture(change_odd_pages(0))
-        await job.flush(change_odd_pages(1))
-        assert await job.flush(change_odd_pages(2), stage="return") == 64
+        for number in range(flush_count):
+            await job.flush(change_odd_pages(1 + number))
+        assert await job.flush(change_odd_pages(9), stage="return") == expected_count
+        assert not job.count_shared_files(*job.list_kept_ids())
         await job.check_restore(job.list_kept_ids()[0])
 
     job = FlushedJob(tmp_path)
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("is_older_first", [True, False])
+def test_concurrent_uploads_share_no_pack(tmp_path, is_older_first):
+    """A notice can send an uncommitted checkpoint to the store during a flush."""
+
+    async def run():
+        for number in range(3):
+            await job.flush(change_odd_pages(number))
+        job.commit(older := await job.capture(change_odd_pages(3)), "memory")
+        resume_older = await job.start_upload(older, call_count=0)
+        resume_newer = await job.start_upload(newer := await job.capture(change_odd_pages(4)), 0, 0)
+        job.uploaded_counts = []
+        for resume_upload in (resume_older, resume_newer)[:: 1 if is_older_first else -1]:
+            await resume_upload()
+        assert sum(job.uploaded_counts) == 64 + 128
+        assert not job.count_shared_files(older[0], newer[0])
+
+    job = FlushedJob(tmp_path)
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize(
+    ("min_verified_bytes", "stage", "flush_count"),
+    [(1 << 20, "steps", 2), (0, "return", 1), (0, "steps", 2 * pack_reuse.VERIFICATION_PERIOD)],
+    ids=["all", "return", "in_turns"],
+)
+def test_damaged_packs_are_found_and_uploaded_again(
+    tmp_path, monkeypatch, min_verified_bytes, stage, flush_count
+):
+    async def run():
+        for _ in range(4):
+            await job.flush(values)
+        paths = [path for item in job.list_kept_ids() for path in job.list_packs(item)]
+        for path in paths:
+            damage_pages(path)
+        counts = [await job.flush(values, stage) for _ in range(flush_count)]
+        assert sum(counts) == len(values) * min(flush_count, 2)
+        assert (max(counts) < len(values)) == (flush_count > 2)
+        for checkpoint_id in job.list_kept_ids()[:flush_count]:
+            await job.check_restore(checkpoint_id)
+        (problem,), _ = job.holders[0].record.call_args
+        assert problem.message.endswith("its pages are uploaded again")
+
+    monkeypatch.setattr(pack_reuse, "MIN_VERIFIED_BYTES", min_verified_bytes)
+    job, values = FlushedJob(tmp_path), range(1, 129)
     asyncio.run(run())
 
 
@@ -195,8 +262,7 @@ def test_damage_to_any_pack_leaves_one_of_the_two_newest_checkpoints(tmp_path):
             await job.flush(change_odd_pages(number, 32))
         for damaged_id, other_id in (job.list_kept_ids(), job.list_kept_ids()[::-1]):
             for path in job.list_packs(damaged_id):
-                data = path.read_bytes()
-                path.write_bytes(data[-(len(data) % PAGE_BYTES) :].rjust(len(data), b"\0"))
+                data = damage_pages(path)
                 with pytest.raises(CorruptDataError, match="does not match its digests"):
                     await job.check_restore(damaged_id)
                 await job.check_restore(other_id)

@@ -5,6 +5,7 @@ import os
 import random
 from collections import Counter
 from threading import Event
+from unittest.mock import ANY
 
 import numpy as np
 import pytest
@@ -19,7 +20,7 @@ from tests.agent.caches import (
     stage_pages,
 )
 from tideover.agent.cache.buffers import CacheTruncatedError
-from tideover.agent.cache.bundles import GROWTH_PAGES, SCRUB_SLICE_COUNT
+from tideover.agent.cache.bundles import GROWTH_PAGES
 from tideover.agent.cache.cores import RankCores
 from tideover.agent.cache.page_index import PageIndex, list_slots
 from tideover.agent.cache.spill import prepare_capture, shrink_cache
@@ -296,19 +297,51 @@ def test_cancelled_verification_keeps_its_bundle_until_its_threads_end(tmp_path,
         may_continue.set()
 
 
-def test_scrub_finds_a_damaged_static_page(tmp_path):
-    context, content = create_context(tmp_path), create_pages(range(1, 101))
+@pytest.mark.parametrize("budget_bytes", [0, 1 << 30], ids=["disk", "memory"])
+@pytest.mark.parametrize("has_base", [True, False])
+def test_capture_with_a_damaged_static_page_is_no_copy(tmp_path, budget_bytes, has_base):
+    """Without a base the capture copies the page, but the index keeps the earlier slot."""
+    context, content = create_context(tmp_path, budget_bytes), create_pages(range(1, 1001))
+    cache, keys = context.cache, [("a", 0 if has_base else 1), ("b", 0)]
 
     async def run():
-        damage_page(context.cache, await capture_pages(context.cache, ("0", 0), content), 99)
-        for step in range(1, SCRUB_SLICE_COUNT + 1):
-            bundle = await capture_pages(context.cache, (str(step), 0), content)
-            context.cache.release((str(step - 1), 0))
-            await prepare_capture(context.cache)
-        assert sum(isinstance(event, events.BundleCorrupt) for event in context.events) == 1
-        assert await read_pages(context.cache, bundle) == [content]
+        damage_page(cache, await capture_pages(cache, keys[0], content), 999)
+        context.events.clear()
+        await capture_pages(cache, keys[1], content)
+        assert context.events == list(map(events.BundleCorrupt, keys))
+        bundle = await capture_pages(cache, ("c", 0), content)
+        assert isinstance(context.events[-1], events.BundleReady)
+        assert await read_pages(cache, bundle) == [content]
 
     asyncio.run(run())
+
+
+def test_capture_is_announced_if_it_moves_to_the_disk_during_its_verification(tmp_path):
+    context, has_started, may_continue = create_context(tmp_path), Event(), Event()
+    cache = context.cache
+    verify_pages = cache.page_store.verify_pages
+
+    def verify_later(ids):
+        has_started.set()
+        may_continue.wait()
+        return verify_pages(ids)
+
+    async def run():
+        await capture_pages(cache, ("a", 0), create_state(1))
+        cache.page_store.verify_pages = verify_later
+        task = asyncio.create_task(capture_pages(cache, ("b", 0), create_state(2)))
+        await asyncio.to_thread(has_started.wait)
+        cache.pool.memory_budget_bytes = 0
+        await shrink_cache(cache)
+        assert [event.key for event in context.events] == [("a", 0)]
+        may_continue.set()
+        assert await task is not cache.bundles["b", 0]
+        assert context.events[1:] == [events.BundleReady(("b", 0), ANY)]
+
+    try:
+        asyncio.run(run())
+    finally:
+        may_continue.set()
 
 
 def create_compressible_pages(page_count):

@@ -58,16 +58,20 @@ def test_each_page_crosses_the_link_once(nodes, budgets):
     asyncio.run(run())
 
 
-def test_corrupt_page_of_the_receiver_is_reported_and_fetched_again(nodes):
+@pytest.mark.parametrize("budget_bytes", [0, 1 << 30], ids=["disk", "memory"])
+def test_corrupt_page_of_the_receiver_is_reported_and_fetched_again(nodes, budget_bytes):
     async def run():
         source, target = nodes.source.cache, nodes.target.cache
+        target.pool.memory_budget_bytes = budget_bytes
         old, _ = await nodes.fetch(await capture_pages(source, ("a", 0), CONTENT))
         damage_page(target, old, 5)
         new, _ = await nodes.fetch(await capture_pages(source, ("b", 0), CONTENT))
-        assert not await target.verify(new)
-        assert nodes.target.events[-2:] == [events.BundleCorrupt(item.key) for item in (old, new)]
-        copy, page_count = await nodes.fetch(source.bundles["b", 0])
-        assert (await read_pages(target, copy), page_count) == ([CONTENT], 1)
+        assert nodes.target.events[1] == events.BundleCorrupt(old.key)
+        if new is None:  # The page was dropped after the fetch had selected the missing ones.
+            assert nodes.target.events[2].cause == "missing"
+            new, page_count = await nodes.fetch(source.bundles["b", 0])
+            assert page_count == 1
+        assert await read_pages(target, new) == [CONTENT]
 
     asyncio.run(run())
 

@@ -64,9 +64,9 @@ def damage_cache(node, name, damage):
         damage(path)
 
 
-def damage_one_page(job, node, step):
-    """Flip a bit in the cached page that holds one element of the node's field at `step`."""
-    (rank,) = node.ranks
+def damage_one_page(job, node, step, owner=None):
+    """Flip a bit in `node`'s page with one element of the field of `owner` or `node` at `step`."""
+    (rank,) = (owner or node).ranks
     values = np.random.default_rng(rank * rank + 7).integers(0, 1 << 63, 20_000, dtype=np.uint64)
     values += np.uint64(step * job.workload.field_increment)
     ((path, _),) = list_buffers(node.pid, PAGES)
@@ -188,6 +188,20 @@ def test_damaged_static_pages_are_replaced_while_the_job_runs(job):
         job.wait_for_commit()
     os.killpg(partner.pid, signal.SIGKILL)
     job.wait_for_events(history.RecoveryFinished, 2)
+    assert job.verify()["revocation_count"] == 0
+
+
+@pytest.mark.parametrize("copy", ["own", "replica"])
+def test_damaged_static_page_is_no_copy_of_the_next_checkpoint(job, copy):
+    job.workload = Workload(state_bytes=4_000_000, large_rank_factor=1)
+    job.start_workload("--checkpoint-interval=1s", "--store-interval=1h", LONG_TIMEOUT, nodes=2)
+    status = job.wait_for_commit()
+    damaged, partner = (node for node in status.nodes if node.ranks)
+    damage_one_page(job, damaged, status.committed_step, damaged if copy == "own" else partner)
+    job.wait_for_commit()  # Its copies may have been verified before the damage.
+    status = job.wait_for_commit()
+    os.killpg(partner.pid, signal.SIGKILL)
+    assert job.wait_for_events(history.RecoveryFinished, 2)[1].step >= status.committed_step
     assert job.verify()["revocation_count"] == 0
 
 

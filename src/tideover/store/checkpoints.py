@@ -109,6 +109,15 @@ class CheckpointStore:
         """Invert `write_probe`. One that an upload leaves is deleted with its checkpoint."""
         self._store.delete(self._get_probe_key(key))
 
+    def write_reuse_count(self, key: BundleKey, reuse_count: int) -> None:
+        """Note that a bundle may reuse packs. See `pack_reuse`."""
+        self._store.put(self._get_reuse_key(key), b"%d" % reuse_count)
+
+    def read_reuse_count(self, key: BundleKey) -> int | None:
+        """Invert `write_reuse_count`. Return None if it was not called, and 0 after damage."""
+        data = self._store.get(self._get_reuse_key(key))
+        return None if data is None else int(data[:9]) if data.isdigit() else 0
+
     def read_committed_index(self, commit: Commit, group: int) -> list[PieceEntry]:
         """Like `read_index`, and verify the pieces against `commit`."""
         key = (commit.checkpoint_id, group)
@@ -214,11 +223,13 @@ class CheckpointStore:
             (checkpoint_id, int(match[1])) for match in map(_INDEX_KEY.fullmatch, keys) if match
         ]
 
+    def list_ids(self) -> list[str]:
+        """Return the checkpoints that have an object."""
+        return list(filter(_CHECKPOINT_ID.fullmatch, self._store.list_directories(self._prefix)))
+
     def delete_others(self, kept_ids: Collection[str], epoch: Epoch) -> None:
         """Delete the checkpoints created up to `epoch`, except `kept_ids`."""
-        for checkpoint_id in filter(
-            _CHECKPOINT_ID.fullmatch, self._store.list_directories(self._prefix)
-        ):
+        for checkpoint_id in self.list_ids():
             if checkpoint_id not in kept_ids and parse_epoch(checkpoint_id) <= epoch:
                 self._store.delete_prefix(f"{self._prefix}/{checkpoint_id}/index")
                 self._store.delete_prefix(f"{self._prefix}/{checkpoint_id}")
@@ -229,6 +240,9 @@ class CheckpointStore:
 
     def _get_probe_key(self, key: BundleKey) -> str:
         return f"{self._prefix}/{key[0]}/{key[1]}.probe"
+
+    def _get_reuse_key(self, key: BundleKey) -> str:
+        return f"{self._prefix}/{key[0]}/{key[1]}.reuse"
 
     def _get_index_key(self, key: BundleKey) -> str:
         return f"{self._prefix}/{key[0]}/index/{key[1]}.json"

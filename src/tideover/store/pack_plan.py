@@ -1,16 +1,12 @@
 """Decides which packs a bundle's upload reuses, and which pages go into each new pack."""
 
-import contextlib
 from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from tideover.errors import ConfigurationError, CorruptDataError
-from tideover.protocol.identifiers import BundleKey
-from tideover.store.commit_log import CommitLog
-from tideover.store.packs import DIGEST_BYTES, Digests, Indices, Pack, PackStore, locate_pages
+from tideover.store.packs import DIGEST_BYTES, Digests, Indices, Pack, locate_pages
 from tideover.store.s3_settings import PART_SIZE
 from tideover.support.libc import PAGE_SIZE
 
@@ -33,31 +29,6 @@ class PackPlan(NamedTuple):
 
     copies: list[tuple[Pack, Indices]]
     uploads: list[tuple[Indices, bool]]
-
-
-def find_reusable_packs(packs: PackStore, log: CommitLog, key: BundleKey) -> list[Pack]:
-    """Return the packs of earlier checkpoints that the bundle `key` may reuse.
-
-    A restore falls back from a damaged checkpoint to its predecessor, so the two share no pack, and
-    the packs come from the checkpoint before that. The return of `job.run` is the last checkpoint
-    with the state, and the program waits for it, so it reuses its predecessor's, and those of
-    the flush that it has interrupted.
-    """
-    tail = None
-    with contextlib.suppress(ConfigurationError, CorruptDataError):  # The node's own read reports.
-        tail = log.read_tail()
-    commits = tail.commits if tail else ()
-    is_return = any(item.checkpoint_id == key[0] and item.stage == "return" for item in commits)
-    keys = [(item.checkpoint_id, key[1]) for item in commits if item.level == "store"]
-    keys = [item for item in keys if item != key]
-    if is_return:
-        abandoned = [(tail.flush.checkpoint_id, key[1])] if tail and tail.flush else []
-        sources = [*abandoned, *keys[:1]]
-        return [pack for item in sources for pack in packs.read_packs(item, packs.list_names(item))]
-    if len(keys) < 2:
-        return []
-    names = set(packs.list_names(keys[1])).difference(packs.list_names(keys[0]))
-    return packs.read_packs(keys[1], sorted(names))
 
 
 def plan_packs(

@@ -2,11 +2,13 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 
+import msgspec
 import numpy as np
 
 from tideover.agent.cache.page_index import Digests, PageIds, PageIndex, Positions
 from tideover.checkpoint.pages import PAGE_BYTES, ZERO_DIGEST, PageReader
 from tideover.checkpoint.piece import find_section
+from tideover.protocol.steps import Stage, get_stage
 
 MIN_BATCH_PAGES = 256
 MAX_BATCH_PAGES = 4096
@@ -30,6 +32,13 @@ def get_page_digests(piece: memoryview) -> Digests:
     """Return a view of the digests of the pages that the page store has for `piece`."""
     reader = open_page_section(piece)
     return np.frombuffer(reader.digests if reader else b"", np.int64).reshape(-1, 2)
+
+
+def has_returned(first_piece: memoryview) -> bool:
+    """Return whether a bundle's ranks have ended the last step of `job.run`. See `GroupState`."""
+    section = find_section(first_piece, "group")
+    step_words = msgspec.msgpack.decode(section)["steps"] if section else ()
+    return Stage.RETURNED in map(get_stage, step_words)
 
 
 def count_page_runs(piece: memoryview) -> int:
@@ -64,7 +73,6 @@ class BundlePages:
         self.ids: list[PageIds] = []
         self.changed_count: int | None = None
         self.state_bytes = 0
-        self.is_scrubbed = False
         self.owner_count = 1
         self._index = index
         index.holders.add(self)
@@ -87,19 +95,15 @@ class BundlePages:
 
     def select_missing(self) -> list[Positions]:
         """Like `select_distinct`, for the pages that the node lacks. Blocks."""
-        return self._index.select_distinct(self.ids, is_missing_only=True)
+        return self._index.select_by_presence(self.ids, is_present=False)
+
+    def select_present(self) -> list[Positions]:
+        """Like `select_distinct`, for the pages that the node has. Blocks."""
+        return self._index.select_by_presence(self.ids, is_present=True)
 
     def select_distinct(self) -> list[Positions]:
         """Return by piece one digest index for each of the bundle's pages that is not zero."""
         return self._index.select_distinct(self.ids)
-
-    def select_slice(self, number: int, slice_count: int) -> list[Positions]:
-        """Return by piece one of `slice_count` equal ranges of digest indices, cyclically."""
-        start, end = number % slice_count, number % slice_count + 1
-        return [
-            np.arange(count * start // slice_count, count * end // slice_count, dtype=np.int32)
-            for count in map(len, self.ids)
-        ]
 
     def iterate_ids(self, max_count: int) -> Iterator[PageIds]:
         """Yield all page ids, at most `max_count` at a time."""

@@ -4,22 +4,15 @@ import asyncio
 import contextlib
 import itertools
 import time
-from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from typing import BinaryIO, TypeVar
 
 import numpy as np
 
 from tideover.agent.cache.buffers import MAX_BUDGET_AGE_SECONDS, Buffer, BufferPool, CacheError
-from tideover.agent.cache.bundle_pages import (
-    Batch,
-    BundlePages,
-    count_page_runs,
-    get_page_digests,
-    split_batches,
-)
+from tideover.agent.cache.bundle_pages import Batch, BundlePages, count_page_runs, split_batches
 from tideover.agent.cache.cores import RankCores
-from tideover.agent.cache.page_index import MIN_SHARE_PAGES
+from tideover.agent.cache.page_index import MIN_SHARE_PAGES, Positions
 from tideover.agent.cache.page_store import PageStore
 from tideover.agent.cache.staging import Staging
 from tideover.paging.slots import PAGE_BYTES
@@ -33,8 +26,6 @@ from tideover.support.tasks import gather_all
 MIN_SHARE_BYTES = 4 << 20
 # The memory file grows by this much in one call, so that other allocations need not wait long.
 GROWTH_PAGES = 4096
-# Each page is verified once in this many checkpoints.
-SCRUB_SLICE_COUNT = 64
 
 Item = TypeVar("Item")
 Part = tuple[int, int]
@@ -112,7 +103,6 @@ class BundleCache:
         self.active_at = 0.0
         self.handle_transfer_start: Callable[[], None] = lambda: None
         self.balance_lock = asyncio.Lock()
-        self._scrub_counts: Counter[int] = Counter()
         self._submit = submit
         self._has_new_capture = asyncio.Event()
 
@@ -230,29 +220,36 @@ class BundleCache:
                     await self._has_new_capture.wait()
 
     async def compute_digests(self, bundle: Bundle) -> None:
-        """Index and hash a bundle that `add_unhashed` added, and announce it."""
+        """Index and hash a bundle that `add_unhashed` added, and announce it.
+
+        It counts as a copy only once the pages that the capture has not written are verified.
+        Other nodes can fetch it meanwhile. See journal/static-page-damage.md.
+        """
         bundle.pages = pages = BundlePages(self.page_store.index)
 
-        def index_pages() -> list[int]:
+        def index_pages() -> tuple[list[Positions], list[int]]:
             pages.add_pieces(views := bundle.list_views())
+            reused = pages.select_present()
             if bundle.staging:
                 with contextlib.suppress(CacheError):  # Then its pages are missing.
                     bundle.staging.adopt_pages(views, pages)
-            return pages.count_stored()
+            return reused, pages.count_stored()
 
-        with self.count_transfer():
-            page_counts = await self.cores.run_share(None, index_pages)
+        with self.count_transfer(), self.unpinning(bundle):
+            reused, page_counts = await self.cores.run_share(None, index_pages)
             if bundle.staging:
                 bundle.staging.close()
                 bundle.staging = None
             entries = create_entries(bundle.byte_counts, page_counts, await self._hash(bundle))
+            bundle.entries.set_result(entries)
+            await self.verify_pages(pages, reused, lambda: not self._find_held(bundle))
             is_complete = await self.has_all_pages(pages)
-        bundle.entries.set_result(entries)
-        if not is_complete:
-            self.report_corruption(bundle)
-        elif self.bundles.get(bundle.key) is bundle:
+        if (held := self._find_held(bundle)) is None or held.is_corrupt:
+            return
+        if is_complete:
             self._submit(events.BundleReady(bundle.key, compute_bundle_digest(bundle.key, entries)))
-        self.unpin(bundle)
+        else:
+            self.report_corruption(held)
 
     async def verify(self, bundle: Bundle, *, includes_pages: bool = True) -> bool:
         """Hash a pinned bundle again. If it has changed, report all that share the damage."""
@@ -264,54 +261,34 @@ class BundleCache:
         if not includes_pages:
             return True
         selections = await self.cores.run_share(None, bundle.pages.select_distinct)
-        if await self.verify_pages(bundle, split_batches(selections, self.cores.share_count)):
+        if await self.verify_pages(bundle.pages, selections):
             return True
         if not bundle.is_corrupt:
             self.report_corruption(bundle)
         return False
 
-    async def verify_pages(self, bundle: Bundle, batches: list[Batch]) -> bool:
-        """Hash some pages of a pinned bundle. Report every held bundle that loses a page."""
-        # Its threads would condemn intact pages if the cancelled caller released the bundle.
-        bundle.reference_count += 1
-        task = asyncio.create_task(self._verify_pages(bundle, batches))
-        task.add_done_callback(lambda _: self.unpin(bundle))
-        return await asyncio.shield(task)
-
-    async def _verify_pages(self, bundle: Bundle, batches: list[Batch]) -> bool:
-        digests = list(map(get_page_digests, bundle.list_views()))
+    async def verify_pages(
+        self,
+        pages: BundlePages,
+        selections: list[Positions],
+        is_cancelled: Callable[[], bool] = lambda: False,
+    ) -> bool:
+        """Hash the selected `pages` until `is_cancelled`. Report the bundles that lose one."""
 
         def verify_batch(batch: Batch) -> bool:
-            piece_index, indices = batch
-            ids = bundle.pages.ids[piece_index][indices]
-            return self.page_store.verify_pages(ids, digests[piece_index].take(indices, axis=0))
+            return is_cancelled() or self.page_store.verify_pages(pages.ids[batch[0]][batch[1]])
 
-        if all(await self.run_evenly(verify_batch, batches)):
+        async def verify_batches() -> bool:
+            if not (is_intact := all(await self.run_evenly(verify_batch, batches))):
+                await self._report_incomplete()
+            return is_intact
+
+        if not (batches := split_batches(selections, self.cores.share_count)):
             return True
-        for key in list(self.bundles):
-            if (other := self.bundles.get(key)) and other.entries.done() and not other.is_corrupt:
-                with self.unpinning(self.pin(key)):
-                    is_complete = await self.cores.run_share(None, other.pages.is_complete)
-                # A spill may have replaced its pieces meanwhile.
-                held = self.bundles.get(key)
-                if not is_complete and held and held.entries.done() and held.pages is other.pages:
-                    self.report_corruption(held)
-        return False
-
-    async def scrub_pages(self) -> None:
-        """Verify one slice of each group's newest bundle, once. No capture renews a static page."""
-        for group in {group for _, group in self.bundles}:
-            bundle = self.find_newest(group)
-            if bundle and bundle.pages.state_bytes and not bundle.pages.is_scrubbed:
-                bundle.pages.is_scrubbed = True
-                self._scrub_counts[group] += 1
-                selections = bundle.pages.select_slice(self._scrub_counts[group], SCRUB_SLICE_COUNT)
-                with self.unpinning(self.pin(bundle.key)):
-                    # A damaged table of digests would condemn intact pages.
-                    has_valid_pieces = await self.verify(bundle, includes_pages=False)
-                    batches = split_batches(selections, 1)
-                    if has_valid_pieces and not await self.verify_pages(bundle, batches):
-                        await self.verify(bundle)  # The next capture must not share other damage.
+        pages.owner_count += 1  # The threads outlive a cancelled caller.
+        task = asyncio.create_task(verify_batches())
+        task.add_done_callback(lambda _: pages.release())
+        return await asyncio.shield(task)
 
     def report_corruption(self, bundle: Bundle) -> None:
         """Tell the protocol, which releases the bundle unless another copy has replaced it."""
@@ -382,6 +359,19 @@ class BundleCache:
             for index in range(share_count)
         )
         return list(itertools.chain(*results))
+
+    def _find_held(self, bundle: Bundle) -> Bundle | None:
+        """Return the hashed `bundle`, or the copy by which a spill has replaced it, if held."""
+        held = self.bundles.get(bundle.key)
+        return held if held and held.entries.done() and held.pages is bundle.pages else None
+
+    async def _report_incomplete(self) -> None:
+        for key in list(self.bundles):
+            if (other := self.bundles.get(key)) and other.entries.done() and not other.is_corrupt:
+                with self.unpinning(self.pin(key)):
+                    is_complete = await self.cores.run_share(None, other.pages.is_complete)
+                if not is_complete and (held := self._find_held(other)) and not held.is_corrupt:
+                    self.report_corruption(held)
 
     def _end_staging(self, staging: Staging) -> None:
         self.stagings.pop(staging).set()

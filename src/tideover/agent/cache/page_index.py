@@ -175,6 +175,10 @@ class PageIndex:
         """Return where the pages are now."""
         return self._arrays["locations"].take(ids)  # An outgrown array has the earlier ones.
 
+    def get_digests(self, ids: PageIds) -> Digests:
+        """Return the digests of referenced pages."""
+        return self._arrays["digests"].take(ids, axis=0)
+
     def get_shared_flags(self, ids: PageIds) -> Flags:
         """Return which pages have had more than one reference."""
         with self._lock:
@@ -190,24 +194,23 @@ class PageIndex:
         with self._lock:
             self._arrays["tried_flags"][ids] = True
 
-    def select_distinct(
-        self, id_arrays: Iterable[PageIds], *, is_missing_only: bool = False
+    def select_distinct(self, id_arrays: Iterable[PageIds]) -> list[Positions]:
+        """Return for each array where a page that is not zero occurs first among all of them."""
+        return list(map(self._create_selector(), id_arrays))
+
+    def select_by_presence(
+        self, id_arrays: Sequence[PageIds], *, is_present: bool
     ) -> list[Positions]:
-        """Return for each array where a page that is not zero occurs first among all of them.
+        """Like `select_distinct`, for the pages that the node has, or for those that it lacks.
 
-        Of a missing page, it returns any position, and rarely two.
+        It returns any position of a page, and rarely two.
         """
-        seen_bits = np.zeros(self._state.id_count // 8 + 1, np.uint8)
+        select_first_uses = self._create_selector()
 
-        def select(ids: PageIds) -> Positions:
-            positions = np.empty(len(ids), np.int32)
-            locations = self.get_locations(ids) if is_missing_only else 0
-            arguments = (ids, locations, len(ids), seen_bits, positions)
-            return positions[: call_native(store_index.select_first_uses, *arguments)]
+        def select(ids: PageIds) -> Positions:  # Any other page gets `ZERO_PAGE_ID`.
+            return select_first_uses(ids * ((self.get_locations(ids) != MISSING) == is_present))
 
-        return (
-            self.map_arrays(select, [*id_arrays]) if is_missing_only else [*map(select, id_arrays)]
-        )
+        return self.map_arrays(select, id_arrays)
 
     def has_pages(self, ids: PageIds) -> bool:
         """Return whether no page is missing."""
@@ -268,6 +271,17 @@ class PageIndex:
                 tier.slot_count -= int(is_used.argmax()) if is_used.any() else len(is_used)
             tier.state.slot_limit = tier.slot_count
             tier.state.first_free = min(tier.state.first_free, tier.slot_count)
+
+    def _create_selector(self) -> Callable[[PageIds], Positions]:
+        """Return a function that selects the pages that none of its earlier calls has had."""
+        seen_bits = np.zeros(self._state.id_count // 8 + 1, np.uint8)
+
+        def select_first_uses(ids: PageIds) -> Positions:
+            positions = np.empty(len(ids), np.int32)
+            arguments = (ids, len(ids), seen_bits, positions)
+            return positions[: call_native(store_index.select_first_uses, *arguments)]
+
+        return select_first_uses
 
     def _free_pages(self, id_arrays: list[PageIds]) -> None:
         for ids in reversed(id_arrays):

@@ -264,11 +264,11 @@ class PageStore:
                         self._sync_slots(slots)
                         self.index.move_pages(batch_ids, batch_old, slots)
 
-    def verify_pages(self, ids: PageIds, digests: Digests) -> bool:
+    def verify_pages(self, ids: PageIds) -> bool:
         """Return whether all pages are here and have their digests. Drop those that do not."""
         is_invalid, scratch = np.empty(len(ids), np.bool_), create_scratch()
         with self.index.hold_locations():
-            locations = self.index.get_locations(ids)
+            locations, digests = self.index.get_locations(ids), self.index.get_digests(ids)
             arguments = (locations, digests, len(ids), get_address(scratch), is_invalid)
             call_native(store_io.verify_pages, self._files, *arguments)
             if invalid_count := np.count_nonzero(is_invalid):
@@ -300,7 +300,7 @@ class PageStore:
     def _read_batches(
         self, ids: PageIds, locations: Locations
     ) -> Iterator[tuple[PageIds, Locations, memoryview]]:
-        """Skip a batch that cannot be read. A load or a scrub reports it."""
+        """Skip a batch that cannot be read. The next verification reports it."""
         pages, size = create_scratch(), store_io.SCRATCH_PAGES
         for start in range(0, len(ids), size):
             batch = locations[start : start + size]

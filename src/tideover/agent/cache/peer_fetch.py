@@ -66,6 +66,7 @@ class PeerFetch:
         self._streams: list[socket.socket] = []  # The connections that have had the layout.
         self._is_cancelled, self._awaits_capture = False, awaits_capture
         self._pieces: list[memoryview] = []
+        self._reused: list[Positions] = []  # The pages that the node had before.
         self._piece_bytes = 0
 
     def cancel(self) -> None:
@@ -76,10 +77,28 @@ class PeerFetch:
                 connection.shutdown(socket.SHUT_RDWR)
 
     async def run(self, verify_entries: Callable[[list[PieceEntry]], None]) -> list[PieceEntry]:
-        """Return the entries of the verified pieces, whose pages the node has."""
+        """Return the entries of the verified pieces.
+
+        The pages that the node already has are verified while the others arrive. A damaged one is
+        missing afterwards, so the next fetch gets it.
+        """
+
+        async def fetch_and_close() -> None:
+            try:
+                await self.fetch_pages()
+            except BaseException:
+                self._is_cancelled = True
+                raise
+            finally:
+                self.close()
+
+        cache = self._context.cache
         try:
             entries = await self.fetch_pieces(verify_entries, expects_pages=True)
-            await self.fetch_pages()
+            verification = cache.verify_pages(self.pages, self._reused, lambda: self._is_cancelled)
+            await gather_all([fetch_and_close(), verification])
+            if self._is_cancelled:
+                raise ConnectionAbortedError("the fetch was cancelled")
             return entries
         finally:
             self.close()
@@ -98,9 +117,14 @@ class PeerFetch:
         check_replica_room(self._context, self, self._key[1], self._piece_bytes)
         await self._add_streams(sum(entry.byte_count for entry in layout.entries))
 
+        def add_pieces() -> None:
+            self.pages.add_pieces(self._pieces)
+            if expects_pages:
+                self._reused = self.pages.select_present()
+
         async def index_pieces() -> None:
             self._pieces = await self._fetch_pieces(layout.entries)
-            await self._context.cache.cores.run_share(None, self.pages.add_pieces, self._pieces)
+            await self._context.cache.cores.run_share(None, add_pieces)
 
         page_count = layout.changed_count
         if page_count is None:
@@ -226,7 +250,7 @@ class PeerFetch:
                 store.index.collect_garbage()
                 return self.pages.select_missing()
             id_arrays = [ids[item] for ids, item in zip(self.pages.ids, indices, strict=True)]
-            positions = store.index.select_distinct(id_arrays, is_missing_only=True)
+            positions = store.index.select_by_presence(id_arrays, is_present=False)
             return [item[selected] for item, selected in zip(indices, positions, strict=True)]
 
         def send_order(connection: socket.socket, batch: Batch) -> tuple[PageIds, Digests]:

@@ -64,7 +64,6 @@ async def prepare_capture(cache: BundleCache) -> None:
         elif store.index.disk.free_count > 2 * store.index.disk.state.used_count:
             await run_in_thread(store.trim_disk, cache.pool.own_bundle_bytes // PAGE_BYTES)
         await _compress_pages(cache, page_count + estimate_replica_pages(cache))
-        await cache.scrub_pages()
         if not (cache.stagings or cache.transfer_count or _is_commit_pending(cache)):
             newest = filter(None, map(cache.find_newest, cache.local_groups))
             bound = sum(len(ids) for item in newest for ids in item.pages.ids)

@@ -11,7 +11,7 @@ from typing import TypeVar
 import numpy as np
 
 from tideover.agent.cache.buffers import Buffer
-from tideover.agent.cache.bundle_pages import BundlePages, get_page_digests
+from tideover.agent.cache.bundle_pages import BundlePages, get_page_digests, has_returned
 from tideover.agent.cache.bundles import Bundle, split_indices
 from tideover.agent.cache.page_index import Digests, PageIds, Positions
 from tideover.agent.cache.page_store import create_scratch
@@ -20,6 +20,7 @@ from tideover.archive.stored_pages import PageRange, Pages, StoredPages
 from tideover.errors import CorruptDataError, StoreError
 from tideover.paging import hash_pages
 from tideover.paging.slots import MISSING, PAGE_BYTES
+from tideover.protocol import history
 from tideover.protocol.identifiers import BundleKey
 from tideover.store.base import Bytes
 from tideover.store.checkpoints import CheckpointStore, PieceEntry
@@ -31,8 +32,9 @@ from tideover.store.pack_blocks import (
     compress_pages,
     list_block_slices,
 )
-from tideover.store.pack_plan import PackPlan, find_reusable_packs, plan_packs
-from tideover.store.packs import Indices, Pack, PackStore, create_pack
+from tideover.store.pack_plan import PackPlan, plan_packs
+from tideover.store.pack_reuse import claim_reusable_packs, select_verified_names
+from tideover.store.packs import Indices, Pack, PackStore, create_pack, find_digests
 from tideover.store.s3_settings import CONCURRENT_PART_COUNT, PART_SIZE
 from tideover.store.throttle import TokenBucket
 from tideover.store.upload_window import UploadWindow
@@ -201,6 +203,7 @@ class Upload:
         self._flush_bucket = flush_bucket
         self._window = UploadWindow(lambda: self._checkpoints.write_probe(bundle.key))
         self._cpus: list[int] = []
+        self._verified_names: set[str] = set()  # Of the packs to read back before their reuse.
         self._cancellation, self._lock = threading.Event(), threading.Lock()
         self._waiting_bytes = 0
 
@@ -237,7 +240,7 @@ class Upload:
 
         async def reuse_pack(item: tuple[Pack, Indices]) -> None:
             self._check_cancellation()
-            if not await call_store(self._packs.copy_pack, item[0], bundle.key):
+            if not await self._reuse_pack(item[0], digests.take(item[1], axis=0)):
                 plan.uploads.append((item[1], True))
 
         async def upload_object(upload: Callable[[], None]) -> None:
@@ -254,9 +257,46 @@ class Upload:
         context, packs, key = self._context, self._packs, self._bundle.key
         stored = packs.read_packs(key, packs.list_names(key))
         packs.sync_packs(stored)
-        reusable = find_reusable_packs(packs, CommitLog(context.store), key)
+        reusable = claim_reusable_packs(packs, self._checkpoints, CommitLog(context.store), key)
         is_shared = context.cache.page_store.index.get_shared_flags(ids)
-        return plan_packs(digests, is_shared, stored, reusable, STREAM_COUNT)
+        plan = plan_packs(digests, is_shared, stored, reusable.packs, STREAM_COUNT)
+        reused = [pack for pack, _ in plan.copies]
+        if has_returned(self._bundle.get_view(0)):  # No later checkpoint has the final state.
+            self._verified_names = {pack.name for pack in reused}
+        else:
+            arguments = (reusable.reuse_count, len(ids) * PAGE_BYTES)
+            self._verified_names = select_verified_names(reused, *arguments)
+        return plan
+
+    async def _reuse_pack(self, pack: Pack, digests: Digests) -> bool:
+        """Return whether the bundle now has a copy of `pack`, for its pages with `digests`."""
+        context = self._context
+        if pack.name in self._verified_names:
+            self._cpus = context.cache.cores.list_cpus()
+            if damage := await context.call_store(self._find_damage, pack, digests):
+                # Otherwise its checkpoint was deleted meanwhile.
+                if await context.call_store(
+                    context.store.get_size, self._packs.get_object_key(pack)
+                ):
+                    context.record(history.Problem(f"{damage}; its pages are uploaded again"))
+                return False
+        return await context.call_store(self._packs.copy_pack, pack, self._bundle.key)
+
+    def _find_damage(self, pack: Pack, digests: Digests) -> CorruptDataError | None:
+        def pace(byte_count: int) -> None:
+            self._check_cancellation()
+            if (rate := self._flush_bucket.bytes_per_second) is not None:
+                self._wait_for_part(byte_count, rate)
+            self._context.cache.cores.rotate_thread(self._cpus)
+            self._context.inbound.consume(byte_count)
+
+        indices = np.sort(find_digests(pack.digests, digests))
+        try:
+            stored = StoredPages(self._packs, pack.key)
+            stored.download_range(PageRange(pack, indices, indices), lambda *_: None, pace)
+        except CorruptDataError as error:
+            return error
+        return None
 
     def _upload_piece(self, index: int, entry: PieceEntry) -> None:
         view = self._bundle.get_view(index)

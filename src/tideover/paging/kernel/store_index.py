@@ -272,19 +272,16 @@ def release_locations(index: Index, locations: Int64Array, count: int) -> int:
 
 @callback
 def select_first_uses(
-    ids: Int32Array, locations: Int64Array, count: int, seen_bits: FlagArray, positions: Int32Array
+    ids: Int32Array, count: int, seen_bits: FlagArray, positions: Int32Array
 ) -> int:
     """Write the position of each id that is neither 0 nor seen yet, and return their number.
 
-    With `locations`, which has one for each position, skip the pages that are not missing.
     Threads that share `seen_bits` may select an id twice, but they skip none.
     """
     selected_count = 0
     for position in range(count):
         page_id = ids[position]
-        if page_id == 0 or (locations and locations[position] != MISSING):
-            continue
-        if not seen_bits[page_id >> 3] & 1 << (page_id & 7):
+        if page_id and not seen_bits[page_id >> 3] & 1 << (page_id & 7):
             seen_bits[page_id >> 3] |= 1 << (page_id & 7)
             positions[selected_count] = position
             selected_count += 1
