@@ -99,6 +99,13 @@ def test_part_of_an_array_section_with_two_dimensions(library, tmp_path):
     assert outputs == ["4 0 3 0 8 0 7 0 12 0 0 0\n0 2 0 4 0 10 0 12 0 18 0 0\n"] * 2
 
 
+@use_libraries(MPICH_4)
+def test_descriptors_and_logicals_of_other_compilers(library, tmp_path):
+    executable = build_program(library, PROGRAMS / "descriptors.c", tmp_path, "-lmpifort")
+
+    assert run_ranks([executable], 1) == ["11 9 7 17 15 13 -1 \n" * 2 + "0001 0111 0110 0\n"]
+
+
 @use_libraries(MPICH_5, OPEN_MPI_5)
 def test_objects_of_mpi4py(library, tmp_path, monkeypatch):
     """After every call, the handlers continue from the saved form of their tables."""

@@ -47,7 +47,11 @@ typedef struct { int source, tag, error, cancelled; unsigned count_low, count_hi
 #else
 typedef int Handle;
 typedef EngineStatus Status;
-#define F08_CONSTANT(name) __mpi_f08_link_constants_MOD_mpi_##name
+/* The symbols of a module's variable with gfortran, Intel's compilers and flang. */
+#define F08_CONSTANT(name) __mpi_f08_link_constants_MOD_mpi_##name, mpi_f08_link_constants_mp_mpi_##name##_, \
+    _QMmpi_f08_link_constantsEmpi_##name
+#define IS_ONE_OF(p, a, b, c) ((p) == &a || (p) == &b || (p) == &c)
+#define IS_CONSTANT(p, symbols) IS_ONE_OF(p, symbols)
 EXPORT int mpipriv1_[7], mpipriv2_[6], mpifcmb5_, mpifcmb9_, mpifcmba_, MPIR_F08_MPI_BOTTOM,
     MPIR_F08_MPI_IN_PLACE, MPIR_F08_MPI_STATUS_IGNORE_OBJ[5], MPIR_F08_MPI_STATUSES_IGNORE_OBJ[5],
     F08_CONSTANT(unweighted), F08_CONSTANT(weights_empty), F08_CONSTANT(buffer_automatic),
@@ -62,8 +66,8 @@ EXPORT void *const MPI_UNWEIGHTED = (void *)UNWEIGHTED, *const MPI_WEIGHTS_EMPTY
 #define IS_BOTTOM(p) ((p) == mpipriv1_ || (p) == &MPIR_F08_MPI_BOTTOM)
 #define IS_IGNORED(p) ((p) == mpipriv1_ + 2 || (p) == mpipriv2_ || \
     (p) == MPIR_F08_MPI_STATUS_IGNORE_OBJ || (p) == MPIR_F08_MPI_STATUSES_IGNORE_OBJ)
-#define IS_UNWEIGHTED(p) ((p) == &mpifcmb5_ || (p) == &F08_CONSTANT(unweighted))
-#define IS_WEIGHTS_EMPTY(p) ((p) == &mpifcmb9_ || (p) == &F08_CONSTANT(weights_empty))
+#define IS_UNWEIGHTED(p) ((p) == &mpifcmb5_ || IS_CONSTANT(p, F08_CONSTANT(unweighted)))
+#define IS_WEIGHTS_EMPTY(p) ((p) == &mpifcmb9_ || IS_CONSTANT(p, F08_CONSTANT(weights_empty)))
 #endif
 
 HELPER void *import_buffer(void *address) {

@@ -8,11 +8,12 @@ from collections.abc import Iterator
 
 from tideover.mpi.interface.abi import HANDLE_KINDS, MPICH, OPEN_MPI, PREDEFINED_HANDLES, Abi
 
-_CALLBACKS = "__mpi_f08_callbacks_MOD_mpi"
 _STATUS_CONVERSIONS = ("c2f", "f2c", "c2f08", "f082c", "f082f", "f2f08")
 # The size in bytes of each type of MPI_Sizeof, by its name in `use mpi` and in mpi_f08.
-_MPICH_SIZES = {"ch1": 1, "l4": 4, "r4": 4, "r8": 8, "cx8": 8, "cx16": 16} | {
-    f"i{size}": size for size in (1, 2, 4, 8)
+_MPICH_SIZES = {
+    **{"ch1": 1, "l4": 4, "r4": 4, "r8": 8, "cx8": 8, "cx16": 16},
+    **{"ch": 1, "l": 4, "r": 4, "d": 8, "cx": 8, "dcx": 16, "i": 4},  # Intel MPI's names.
+    **{f"i{size}": size for size in (1, 2, 4, 8)},
 }
 _NUMERIC_SIZES = {
     **{f"int{bits}": bits // 8 for bits in (8, 16, 32, 64)},
@@ -36,6 +37,14 @@ def list_f08_symbols(name: str, suffix: str) -> list[str]:
     return [f"{prefix}_{name.lower()}_{suffix}_" for prefix in ("mpi", "pmpi", "pmpir")]
 
 
+def _list_module_symbols(module: str, name: str, flang_kind: str = "P") -> list[str]:
+    """Return the symbols with gfortran, Intel's compilers and flang.
+
+    `flang_kind` is "P" for a procedure, and "EC" for a constant.
+    """
+    return [f"__{module}_MOD_{name}", f"{module}_mp_{name}_", f"_QM{module}{flang_kind}{name}"]
+
+
 def define_function(
     result_type: str, symbols: list[str], parameters: list[str], body: str
 ) -> Iterator[str]:
@@ -56,11 +65,16 @@ def define_procedures(abi: Abi) -> Iterator[str]:
         synonyms = {"LONG_LONG_INT": ["LONG_LONG"], "C_FLOAT_COMPLEX": ["C_COMPLEX"]}
         synonyms["CXX_FLOAT_COMPLEX"] = ["CXX_COMPLEX"]
         for name in [item.name, *synonyms.get(item.name, [])] if handle is not None else []:
-            yield f"EXPORT const int __{module}_MOD_mpi_{name.lower()} = {handle};"
+            symbols = _list_module_symbols(module, f"mpi_{name.lower()}", "EC")
+            yield from (f"EXPORT const int {symbol} = {handle};" for symbol in symbols)
 
 
 def _list_all_fortran_symbols(name: str) -> list[str]:
     return list_fortran_symbols(name) + list_f08_symbols(name, "f08")
+
+
+def _list_callback_symbols(name: str) -> list[str]:
+    return list_fortran_symbols(name) + _list_module_symbols("mpi_f08_callbacks", f"mpi_{name}")
 
 
 def _define_functions() -> Iterator[str]:
@@ -74,7 +88,7 @@ def _define_functions() -> Iterator[str]:
             yield from define_function("uint64_t", symbols, parameters, body)
     symbols = [*list_c_symbols("Pcontrol"), *_list_all_fortran_symbols("Pcontrol")]
     symbols += [*_list_all_fortran_symbols("F_sync_reg"), *list_f08_symbols("F_sync_reg", "f08ts")]
-    symbols += [*list_fortran_symbols("conversion_fn_null"), f"{_CALLBACKS}_conversion_fn_null"]
+    symbols += _list_callback_symbols("conversion_fn_null")
     # A program that asks for support of a GPU gets the answer "no".
     for name in ("cuda", "rocm", "hip", "ze"):
         symbols += list_c_symbols(f"Query_{name}_support", "MPIX")
@@ -105,7 +119,8 @@ def _define_status_functions() -> Iterator[str]:
         symbols, body = list_c_symbols(f"Status_set_{field}"), f"status->{field} = value; return 0;"
         yield from define_function("int", symbols, ["Status *status", "int value"], body)
     for name, (parameters, body) in functions.items():
-        symbols = [*_list_all_fortran_symbols(name), f"__mpi_f08_types_MOD_mpi_{name.lower()}"]
+        symbols = _list_all_fortran_symbols(name)
+        symbols += _list_module_symbols("mpi_f08_types", f"mpi_{name.lower()}")
         body += " if (error) *error = 0;"
         yield from define_function("void", symbols, [*parameters, "int *error"], body)
 
@@ -129,8 +144,7 @@ def _define_callbacks() -> Iterator[str]:
             symbols = [f"OMPI_C_MPI_{(prefix + name).upper()}"]
             symbols += ["MPIR_Dup_fn"] * (prefix + name == "dup_fn")
             yield from define_function("int", symbols, parameters, f"{c_body} return 0;")
-            symbols = list_fortran_symbols(prefix + name)
-            symbols.append(f"{_CALLBACKS}_{prefix}{name}")
+            symbols = _list_callback_symbols(prefix + name)
             body = f"{fortran_body} *error = 0;"
             yield from define_function("void", symbols, [*parameters, "int *error"], body)
 
@@ -139,11 +153,13 @@ def _define_sizeof(abi: Abi) -> Iterator[str]:
     symbols_by_size: dict[int, list[str]] = {}
     if abi is MPICH:
         for name, size in _MPICH_SIZES.items():
-            symbols = [f"__mpi_sizeofs_MOD_mpi_sizeof_{name}{suffix}" for suffix in ("", "v")]
-            symbols_by_size.setdefault(size, []).extend(symbols)
+            for suffix in ("", "v"):
+                symbols = _list_module_symbols("mpi_sizeofs", f"mpi_sizeof_{name}{suffix}")
+                symbols_by_size.setdefault(size, []).extend(symbols)
     for name, size in (_NUMERIC_SIZES | _F08_SIZES).items():
         if abi is MPICH:
-            symbols = [f"__mpi_f08_types_MOD_mpi_sizeof_{'x' * (name in _NUMERIC_SIZES)}{name}"]
+            prefix = "mpi_sizeof_x" if name in _NUMERIC_SIZES else "mpi_sizeof_"
+            symbols = _list_module_symbols("mpi_f08_types", prefix + name)
         else:
             shapes = ["scalar", *(f"r{rank}" for rank in range(1, 16))]
             symbols = [f"mpi_sizeof_{name}_{shape}_" for shape in shapes]
@@ -166,11 +182,16 @@ def _define_handle_functions(abi: Abi, kind: str) -> Iterator[str]:
     for operator, mpich_name, open_mpi_name in (("==", "eq", "eq"), ("!=", "neq", "ne")):
         if abi is OPEN_MPI:
             modules = ("mpi_types", "mpi_f08_types")
-            symbols = [f"__{module}_MOD_ompi_{name}_op_{open_mpi_name}" for module in modules]
+            procedures = [(module, f"ompi_{name}_op_{open_mpi_name}") for module in modules]
         else:
-            suffixes = (mpich_name, f"f08_{mpich_name}_f", f"f_{mpich_name}_f08")
-            symbols = [f"__mpi_f08_types_MOD_mpi_{name}_{suffix}" for suffix in suffixes]
-            symbols.append(f"__mpi_constants_MOD_{name}{mpich_name}")
+            suffixes = [mpich_name] + [
+                pattern.format(word)
+                for word in sorted({mpich_name, open_mpi_name})  # Intel MPI also has "ne".
+                for pattern in ("f08_{}_f", "f_{}_f08")
+            ]
+            procedures = [("mpi_f08_types", f"mpi_{name}_{suffix}") for suffix in suffixes]
+            procedures.append(("mpi_constants", name + mpich_name))
+        symbols = [symbol for item in procedures for symbol in _list_module_symbols(*item)]
         yield from define_function(
             "int", symbols, ["int *a", "int *b"], f"return *a {operator} *b;"
         )

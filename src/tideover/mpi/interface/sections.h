@@ -1,74 +1,103 @@
-/* MPICH's mpi_f08 passes gfortran's array descriptor for a choice buffer, which may have gaps. */
-#include <dlfcn.h>
+/* MPICH's mpi_f08 passes the compiler's array descriptor for a choice buffer, which may have gaps. */
 
-typedef struct {
+enum { MAX_AXIS_COUNT = 31 };
+
+/* Every compiler's descriptor starts with the address of the first item. Strides are in bytes,
+   except in gfortran's, where they count spans. */
+typedef union {
     char *address;
-    int64_t offset, item_size;
-    int version;
-    signed char rank, type;
-    short attribute;
-    int64_t span;
-    struct { int64_t stride, lower_bound, upper_bound; } axes[];
+    struct {
+        char *address;
+        int64_t item_size;
+        int version;
+        unsigned char rank, type, attribute, extra;
+        struct { int64_t lower_bound, length, stride; } axes[MAX_AXIS_COUNT];
+    } flang;
+    struct {
+        char *address;
+        int64_t item_size, offset, flags, rank, reserved;
+        struct { int64_t length, stride, lower_bound; } axes[MAX_AXIS_COUNT];
+    } intel;
+    struct {
+        char *address;
+        int64_t offset, item_size;
+        int version;
+        signed char rank, type;
+        short attribute;
+        int64_t span;
+        struct { int64_t stride, lower_bound, upper_bound; } axes[MAX_AXIS_COUNT];
+    } gnu;
 } ArrayDescriptor;
 
-static int64_t get_axis_length(const ArrayDescriptor *array, int axis) {
-    return array->axes[axis].upper_bound - array->axes[axis].lower_bound + 1;
+typedef struct { int64_t length, stride; } Axis;
+typedef struct { int64_t item_size, rank; Axis axes[MAX_AXIS_COUNT]; } Section;
+
+/* The layouts exclude each other. flang's version and type would be an item of over 4 GiB in the
+   others, and Intel's flag for an array with storage is a bit of gfortran's version, which is 0. */
+static void read_descriptor(const ArrayDescriptor *array, Section *section) {
+    if ((array->flang.version == 20180515 || array->flang.version == 20240719) && array->flang.type) {
+        section->item_size = array->flang.item_size, section->rank = array->flang.rank;
+        for (int axis = 0; axis < section->rank; axis++)
+            section->axes[axis] = (Axis){array->flang.axes[axis].length, array->flang.axes[axis].stride};
+    } else if (array->intel.flags & 1 && (uint64_t)array->intel.rank <= MAX_AXIS_COUNT) {
+        section->item_size = array->intel.item_size, section->rank = array->intel.rank;
+        for (int axis = 0; axis < section->rank; axis++)
+            section->axes[axis] = (Axis){array->intel.axes[axis].length, array->intel.axes[axis].stride};
+    } else if (!array->gnu.version) {
+        section->item_size = array->gnu.item_size, section->rank = array->gnu.rank;
+        for (int axis = 0; axis < section->rank; axis++)
+            section->axes[axis] = (Axis){array->gnu.axes[axis].upper_bound - array->gnu.axes[axis].lower_bound + 1,
+                                         array->gnu.axes[axis].stride * array->gnu.span};
+    } else {
+        CALL("Refuse_call", C_BINDING, (int64_t)"mpi_f08 from a compiler other than gfortran, flang and Intel's");
+    }
 }
 
-/* Another compiler's descriptor has another layout. */
-static void check_compiler(void) {
-    static _Atomic int is_gfortran;
-    if (!is_gfortran && !(is_gfortran = !!dlopen("libgfortran.so.5", RTLD_LAZY | RTLD_NOLOAD)))
-        CALL("Refuse_call", C_BINDING, (int64_t)"MPICH's mpi_f08 without libgfortran.so.5");
-}
-
-/* Returns the size in bytes of a section with gaps, or 0 for any other buffer. */
-static int64_t measure_section(const ArrayDescriptor *array) {
-    int64_t size = array->item_size;
+/* Returns the size in bytes of a section with gaps, which it stores in `section`, or 0 for any other buffer. */
+static int64_t measure_section(const ArrayDescriptor *array, Section *section) {
+    if (!array->address) return 0; /* The other fields of an unallocated array are undefined. */
+    read_descriptor(array, section);
+    int64_t size = section->item_size;
     int has_gaps = 0;
-    check_compiler();
-    for (int axis = 0; axis < array->rank; axis++) {
-        int64_t length = get_axis_length(array, axis);
-        if (length <= 0) return 0; /* It is empty, or has an assumed size. */
-        has_gaps |= length > 1 && array->axes[axis].stride * array->span != size;
-        size *= length;
+    for (const Axis *axis = section->axes; axis < section->axes + section->rank; axis++) {
+        if (axis->length <= 0) return 0; /* It is empty, or has an assumed size. */
+        has_gaps |= axis->length > 1 && axis->stride != size;
+        size *= axis->length;
     }
     return has_gaps ? size : 0;
 }
 
-static char *copy_section(const ArrayDescriptor *array, int axis, char *address, char *packed, int is_export) {
+static char *copy_section(const Section *section, int axis, char *address, char *packed, int is_export) {
     if (axis < 0) {
-        memcpy(is_export ? address : packed, is_export ? packed : address, array->item_size);
-        return packed + array->item_size;
+        memcpy(is_export ? address : packed, is_export ? packed : address, section->item_size);
+        return packed + section->item_size;
     }
-    for (int64_t index = 0; index < get_axis_length(array, axis); index++)
-        packed = copy_section(array, axis - 1, address + index * array->axes[axis].stride * array->span, packed, is_export);
+    for (int64_t index = 0; index < section->axes[axis].length; index++)
+        packed = copy_section(section, axis - 1, address + index * section->axes[axis].stride, packed, is_export);
     return packed;
 }
 
 /* A blocking routine works on a contiguous copy. */
 static void *import_section(Temporary *temporary, const ArrayDescriptor *array) {
-    int64_t size = measure_section(array);
+    Section section;
+    int64_t size = measure_section(array, &section);
     if (!size) return import_buffer(array->address);
-    copy_section(array, array->rank - 1, array->address, allocate_temporary(temporary, size), 0);
+    copy_section(&section, section.rank - 1, array->address, allocate_temporary(temporary, size), 0);
     return temporary->data;
 }
 
 static void export_section(Temporary *temporary, const ArrayDescriptor *array) {
-    if (measure_section(array)) copy_section(array, array->rank - 1, array->address, temporary->data, 1);
+    Section section;
+    if (measure_section(array, &section)) copy_section(&section, section.rank - 1, array->address, temporary->data, 1);
 }
 
 /* A nonblocking transfer gets a datatype. This replaces the count and the datatype in `arguments`,
    and returns the new datatype or 0. */
 static int describe_section(const ArrayDescriptor *array, int64_t *arguments) {
-    if (!measure_section(array)) return 0;
-    int64_t axes[30];
+    Section section;
+    if (!measure_section(array, &section)) return 0;
     int datatype = 0;
-    for (int axis = 0; axis < array->rank; axis++) {
-        axes[2 * axis] = get_axis_length(array, axis);
-        axes[2 * axis + 1] = array->axes[axis].stride * array->span;
-    }
-    CALL("Create_section_type", C_BINDING, 2 * array->rank, (int64_t)axes, array->item_size,
+    CALL("Create_section_type", C_BINDING, 2 * section.rank, (int64_t)section.axes, section.item_size,
          arguments[0], arguments[1], (int64_t)&datatype);
     arguments[0] = 1, arguments[1] = datatype;
     return datatype;
@@ -79,5 +108,6 @@ static void free_section_type(int datatype) {
 }
 
 static void refuse_section(const ArrayDescriptor *array, const char *description) {
-    if (measure_section(array)) CALL("Refuse_call", C_BINDING, (int64_t)description);
+    Section section;
+    if (measure_section(array, &section)) CALL("Refuse_call", C_BINDING, (int64_t)description);
 }

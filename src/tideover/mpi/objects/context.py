@@ -57,6 +57,10 @@ class Context:
         """The values that the previous stage gave to `encode_state`. Empty at first."""
         return list(msgspec.msgpack.decode(self.call.state)) if self.call.stage else []
 
+    def is_true(self, flag: int) -> bool:
+        """With Intel's Fortran, `.not.` of a flag that a routine has set is -2, which is false."""
+        return flag != 0 and not (flag == -2 and self.is_fortran)
+
     def read_integers(self, address: int, count: int, code: str = "i") -> tuple[int, ...]:
         if count < 0:
             raise MpiError(ErrorClass.ARG, f"The array length {count} is negative.")

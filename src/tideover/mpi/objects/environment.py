@@ -99,7 +99,8 @@ def get_processor_name(context: Context) -> tuple[bytes, int]:
 def create_operation(context: Context, function: int, is_commutative: int, adapter: int) -> int:
     check_argument(function, "The function is a null pointer.")
     handle = context.tables.allocate_handle("op")
-    context.tables.operations[handle] = Operation(handle, bool(is_commutative), function, adapter)
+    operation = Operation(handle, context.is_true(is_commutative), function, adapter)
+    context.tables.operations[handle] = operation
     return handle
 
 

@@ -139,6 +139,6 @@ def create_from_groups(
 def merge_groups(context: Context, parent: Communicator, is_high: int) -> Steps[int]:
     """With equal `is_high`, MPICH puts the lower rank 0 first, and Open MPI the higher one."""
     groups = sorted((_get_remote_members(parent), parent.members), reverse=context.is_open_mpi)
-    flags = yield from gather_words(parent, [bool(is_high)])
+    flags = yield from gather_words(parent, [context.is_true(is_high)])
     low, high = sorted(groups, key=lambda item: flags[parent.all_members.index(item[0])])
     return create_communicator(context, parent, low + high, remote_members=())

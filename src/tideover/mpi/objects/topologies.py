@@ -145,7 +145,7 @@ def create_grid(
     may_reorder: int,
 ) -> int:
     members = _select_members(parent, _count_grid_ranks(dimensions))
-    grid = Grid(tuple(dimensions), tuple(map(bool, periods)))
+    grid = Grid(tuple(dimensions), tuple(map(context.is_true, periods)))
     return create_communicator(context, parent, members, grid)
 
 
@@ -201,7 +201,7 @@ def shift_in_grid(
 @register_handler("Cart_sub")
 def create_subgrid(context: Context, parent: Communicator, address: int) -> int:
     grid = _get_topology(parent, Grid)
-    flags = context.read_integers(address, len(grid.dimensions))
+    flags = list(map(context.is_true, context.read_integers(address, len(grid.dimensions))))
     own_coordinates = _compute_coordinates(grid, parent.rank)
     ranges = [
         range(length) if is_kept else [coordinate]
