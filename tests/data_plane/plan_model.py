@@ -8,6 +8,7 @@ from tideover.transport.engine.schedules import (
     ALLTOALL,
     AWAIT_MESSAGES,
     BROADCAST,
+    CHECK_SUMS,
     COPY_BLOCK,
     RECEIVE_BLOCKS,
     SEND_BLOCKS,
@@ -34,7 +35,7 @@ def execute_steps(rank, builder, blocks, messages):
                     yield
                 blocks.update(zip(targets, messages[peer, rank].popleft(), strict=True))
             receives, sent_indices = [], set()
-        else:
+        elif kind != CHECK_SUMS:
             assert indices[0] not in sent_indices
             operands = tuple(blocks[index] for index in indices[1:])
             blocks[indices[0]] = operands[0] if kind == COPY_BLOCK else operands
@@ -42,14 +43,18 @@ def execute_steps(rank, builder, blocks, messages):
 
 def execute_plans(members, group_size, algorithm, size_class, create_input, root=0, radix=4):
     """Return each rank's outputs. Its inputs are `create_input(rank, index)`."""
+    topologies = (Topology(members, rank, group_size) for rank in range(len(members)))
+    builders = [select_plan(item, algorithm, size_class, root, radix) for item in topologies]
+    return execute_builders(builders, create_input)
+
+
+def execute_builders(builders, create_input):
     messages, executions, results = defaultdict(deque), [], []
-    for rank in range(len(members)):
-        topology = Topology(members, rank, group_size)
-        builder = select_plan(topology, algorithm, size_class, root, radix)
+    for rank, builder in enumerate(builders):
         blocks = {index: create_input(rank, index) for index in range(builder.outputs.start)}
         executions.append(execute_steps(rank, builder, blocks, messages))
         results.append((blocks, builder.outputs))
-    for _ in range(len(members) + 1):
+    for _ in range(len(builders) + 1):
         executions = [item for item in executions if next(item, True) is None]
     assert not executions, "the plans deadlock"
     assert not any(messages.values())

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.data_plane.plan_model import count_planned_traffic, execute_plans
+from tests.data_plane.plan_model import count_planned_traffic, execute_builders, execute_plans
 from tideover.transport.engine.schedules import (
     ALLGATHER,
     ALLREDUCE,
@@ -13,8 +13,10 @@ from tideover.transport.engine.schedules import (
     REDUCE,
     SCAN,
     SCATTER,
+    SEND_BLOCKS,
 )
-from tideover.transport.plans.topology import list_subtrees, plan_combinations
+from tideover.transport.plans import mpich_order
+from tideover.transport.plans.topology import Topology, list_subtrees, plan_combinations
 from tideover.transport.shared_memory import ChannelLayout
 
 
@@ -80,6 +82,37 @@ def test_plans_follow_the_pairwise_tree_at_any_radix(size, group_size, size_clas
     assert execute(ALLGATHER) == [[(rank, 0) for rank in range(size)]] * size
     assert execute(SCAN) == [[reduce_slice(rank + 1, 0)] for rank in range(size)]
     assert execute(EXCLUSIVE_SCAN)[1:] == [[reduce_slice(rank, 0)] for rank in range(1, size)]
+
+
+def plan_float_sums(rank_count, group_size, size):
+    topologies = (Topology(range(rank_count), rank, group_size) for rank in range(rank_count))
+    return [mpich_order.plan_float_sum(topology, size, 4) for topology in topologies]
+
+
+def sort_operands(value):
+    return value if isinstance(value, int) else frozenset(map(sort_operands, value))
+
+
+@pytest.mark.parametrize("size", [8, 1 << 14, 1 << 21])
+@pytest.mark.parametrize("group_size", [1, 2, 3, 7, 8, 48])
+def test_float_sums_follow_the_tree_of_recursive_doubling(group_size, size):
+    for count in (*range(1, 26), 42, 64, 91):
+        builders = [mpich_order.plan_allreduce(rank, count, 8, True) for rank in range(count)]
+        expected = sort_operands(execute_builders(builders, lambda rank, _: rank)[0][0])
+
+        results = execute_builders(plan_float_sums(count, group_size, size), lambda rank, _: rank)
+
+        assert {sort_operands(value) for outputs in results for value in outputs} == {expected}
+
+
+def test_node_sends_a_large_sum_only_a_few_times():
+    """With recursive doubling, a node of this layout sends the buffer up to 50 times."""
+    buffer_counts = [0.0] * 64
+    for rank, builder in enumerate(plan_float_sums(448, 7, 1 << 21)):
+        for step in (step for step in builder.steps if step.kind == SEND_BLOCKS):
+            remote_count = sum(peer // 7 != rank // 7 for peer in step.peers)
+            buffer_counts[rank // 7] += remote_count * len(step.blocks) / len(builder.outputs)
+    assert max(buffer_counts) <= 7
 
 
 @pytest.mark.parametrize(

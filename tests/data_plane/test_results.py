@@ -13,7 +13,7 @@ from tests.mpi.harness import MPICH_5, run_reference
 OPERATIONS = [sys.executable, Path(__file__).with_name("programs") / "operations.py"]
 
 
-@pytest.mark.parametrize(("rank_count", "group_size"), [(1, 1), (3, 3), (5, 2)])
+@pytest.mark.parametrize(("rank_count", "group_size"), [(1, 1), (3, 3), (5, 2), (6, 2)])
 def test_results_equal_those_of_mpich(rank_count, group_size, tmp_path):
     command = ["-outfile-pattern", "%r.out", *OPERATIONS]
     run_reference(MPICH_5, command, rank_count, tmp_path, COLLECTIVE_VARIABLES)

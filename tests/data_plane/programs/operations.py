@@ -88,6 +88,12 @@ def run_reductions(comm):
         reduce_values(comm, f"sum {count}", create_values(count), MPI.SUM)
         reduce_values(comm, f"integers {count}", create_values(count, "i4"), MPI.SUM)
     reduce_values(comm, "nan", generator.choice([np.nan, 0.0, -0.0, 1.0], 50), MPI.MAX)
+    for count, dtype in ((5, "f8"), (5, "c8"), (20_000, "f4"), (100_003, "f8")):
+        values = create_values(count, dtype)
+        values[-2] = np.copysign(np.nan, comm.rank % 2 - 0.5)  # Each rank keeps its own sign.
+        for source in (values, MPI.IN_PLACE):
+            output = values.copy()
+            run_forms(comm, "Allreduce", f"sum of NaNs {count}", output, source, output)
     for is_commutative in (True, False):
         operation = MPI.Op.Create(add_with_bias, is_commutative)
         reduce_values(comm, "user", create_values(12), operation)

@@ -63,8 +63,9 @@ SINGLE_FORM, EQUAL_FORM, REPEATED_FORM, VECTOR_FORM, TYPED_FORM = range(5)
 NEIGHBOR_EXCHANGE, NO_ALGORITHM = 10, 11
 BETWEEN_GROUPS = 16  # Added to the algorithm on an intercommunicator.
 # The order of a reduction's operands: the fixed tree of `transport.plans.topology`, or MPICH's for
-# a commutative operation or another one.
-TREE_ORDER, COMMUTATIVE_ORDER, RANK_ORDER = range(3)
+# a commutative operation or another one. SUM_ORDER has the result of COMMUTATIVE_ORDER for an
+# Allreduce that adds floats, unless its plan ends with CHECK_SUMS and finds a NaN.
+TREE_ORDER, COMMUTATIVE_ORDER, RANK_ORDER, SUM_ORDER = range(4)
 
 # The first word of a cache's key. That of a query is the address of its route.
 ROUTE_KEY, COMMUNICATOR_KEY, DATATYPE_KEY, OPERATION_KEY, PLAN_KEY = range(5)

@@ -12,8 +12,6 @@ from typing import Any
 from tideover.mpi.data_plane.complex_products import multiply_complex
 from tideover.mpi.data_plane.constants import Element
 from tideover.native.functions import (
-    add_float32_line,
-    add_float64_line,
     add_long_doubles,
     allocate_on_stack,
     copy_bytes,
@@ -31,6 +29,7 @@ from tideover.native.structures import (
     UInt16,
     UInt32,
 )
+from tideover.transport.engine.float_sums import add_floats
 from tideover.transport.engine.reductions import Float32Array, Float64Array, UInt8Array
 from tideover.transport.messages import OperationCode
 
@@ -97,20 +96,18 @@ def _define_integer_kernel(items: Any, sign_flip: int = 0) -> Kernel:
     return combine_integers
 
 
-def _define_float_kernel(items: Any, add_line: Callable[[int, int, int], None]) -> Kernel:
+def _define_float_kernel(items: Any) -> Kernel:
     item_size = items.get_item_type().size
 
     @native
     def combine_floats(operation: int, result: int, left: int, right: int, size: int) -> None:
-        """Of two NaNs a sum or a product is `own`, in whichever order the processor takes them."""
-        lines_size = size & -64 if operation == SUM else 0
-        for offset in range(0, lines_size, 64):  # LLVM does not vectorise the next loop.
-            add_line(result + offset, left + offset, right + offset)
-        for index in range(lines_size // item_size, size // item_size):
+        """Of two NaNs a product is `own`, in whichever order the processor takes them."""
+        if operation == SUM:
+            add_floats(item_size, result, left, right, size)
+            return
+        for index in range(size // item_size):
             other, own = items(left)[index], items(right)[index]
-            if operation == SUM:
-                items(result)[index] = own + (own if own != own else other)
-            elif operation == PROD:
+            if operation == PROD:
                 items(result)[index] = own * (own if own != own else other)
             elif operation == MAX:
                 items(result)[index] = own if own > other else other
@@ -148,8 +145,8 @@ _combine_uint8 = _define_integer_kernel(UInt8Array)
 _combine_uint16 = _define_integer_kernel(_UInt16Array)
 _combine_uint32 = _define_integer_kernel(_UInt32Array)
 _combine_uint64 = _define_integer_kernel(Int64Array, sign_flip=-(1 << 63))
-_combine_float32 = _define_float_kernel(Float32Array, add_float32_line)
-_combine_float64 = _define_float_kernel(Float64Array, add_float64_line)
+_combine_float32 = _define_float_kernel(Float32Array)
+_combine_float64 = _define_float_kernel(Float64Array)
 _combine_short_int = _define_location_kernel(_Int16Array, Int32Array)
 _combine_int_int = _define_location_kernel(Int32Array, Int32Array)
 _combine_long_int = _define_location_kernel(Int64Array, Int32Array)
@@ -157,6 +154,18 @@ _combine_float_int = _define_location_kernel(Float32Array, Int32Array)
 _combine_double_int = _define_location_kernel(Float64Array, Int32Array)
 _combine_float_float = _define_location_kernel(Float32Array, Float32Array)
 _combine_double_double = _define_location_kernel(Float64Array, Float64Array)
+
+
+@native
+def _combine_logicals(operation: int, result: int, left: int, right: int, size: int) -> None:
+    """Intel's compilers negate every bit, so `.not.` of a true result is -2, which is false."""
+    for index in range(size // 4):
+        other, own = Int32Array(left)[index], Int32Array(right)[index]
+        true_count = int(other != 0 and other != -2) + int(own != 0 and own != -2)
+        if operation == LAND:
+            Int32Array(result)[index] = true_count == 2
+        else:
+            Int32Array(result)[index] = true_count == 1 or (operation == LOR and true_count == 2)
 
 
 @native
@@ -217,8 +226,10 @@ def combine_elements(
         _combine_int8(operation, result, left, right, size)
     elif element == INT16:
         _combine_int16(operation, result, left, right, size)
-    elif element == INT32 or element == LOGICAL:
+    elif element == INT32:
         _combine_int32(operation, result, left, right, size)
+    elif element == LOGICAL:
+        _combine_logicals(operation, result, left, right, size)
     elif element == INT64:
         _combine_int64(operation, result, left, right, size)
     elif element == UINT16:

@@ -37,10 +37,18 @@ from tideover.mpi.data_plane.constants import (
     INTERCOMMUNICATOR_ERROR,
     RANK_ORDER,
     ROOT,
+    SUM_ORDER,
     TREE_ORDER,
     VECTOR_FORM,
 )
-from tideover.mpi.data_plane.kernels import combine_elements
+from tideover.mpi.data_plane.kernels import (
+    COMPLEX64,
+    COMPLEX128,
+    FLOAT32,
+    FLOAT64,
+    SUM,
+    combine_elements,
+)
 from tideover.mpi.data_plane.requests import (
     create_request,
     finish_request,
@@ -58,21 +66,25 @@ from tideover.native import libc
 from tideover.native.functions import copy_bytes, native
 from tideover.native.heap import allocate
 from tideover.native.structures import get_size
+from tideover.transport.engine.operations import release_operation
 from tideover.transport.engine.reductions import has_kernel
 from tideover.transport.engine.schedules import (
     ALLREDUCE,
+    CHECK_SUMS,
     EXCLUSIVE_SCAN,
     REDUCE,
     REDUCE_SCATTER,
     SCAN,
     classify_size,
+    create_collective,
     get_operand,
     pack_call,
+    release_collective,
     run_collective,
     set_block,
     set_buffers,
 )
-from tideover.transport.engine.state import Collective, Engine
+from tideover.transport.engine.state import Collective, Engine, Plan
 from tideover.transport.messages import PROC_NULL
 
 _REDUCTION_SIZE = get_size(Reduction)
@@ -138,14 +150,15 @@ def prepare_reduction(plane: Plane, call: Call, route: Route) -> Request:
     set_buffer(request, 0, 0, datatype)
     request.datatype_handle = arguments[3]
     copy_bytes(request.reduction, reduction, _REDUCTION_SIZE)
-    # Only the plans of ALLREDUCE have read each input block before they write its output block.
-    use = READS | COPIES if source == target and algorithm != ALLREDUCE else READS
-    source = stage_buffer(request, source, input_count, datatype, use)
-    target = stage_buffer(request, target, output_count, datatype, WRITES)
     if is_inter:
         collective = _add_remote_reduction(plane, request, route, size, root)
     else:
         collective = _add_reduction(plane, request, route, size, root)
+    # Only the plans of ALLREDUCE have read each input block before they write its output block.
+    needs_copy = source == target and (algorithm != ALLREDUCE or _may_be_repeated(collective.plan))
+    use = READS | COPIES if needs_copy else READS
+    source = stage_buffer(request, source, input_count, datatype, use)
+    target = stage_buffer(request, target, output_count, datatype, WRITES)
     if algorithm == REDUCE_SCATTER and not is_inter:
         _assign_parts(call, route, request, source, target)
     else:
@@ -159,6 +172,20 @@ def prepare_reduction(plane: Plane, call: Call, route: Route) -> Request:
         set_block(blocks[last], blocks[last - 1].address + offset, size, True)
         set_block(blocks[1], target, size, True)
     return request
+
+
+@native
+def _may_be_repeated(plan: Plan) -> bool:
+    count = plan.instruction_count
+    return count > 0 and plan.instructions[count - 1].kind == CHECK_SUMS
+
+
+@native
+def _get_number_size(element: int) -> int:
+    """Return the `number_size` of `float_sums`, or 0 for any other element."""
+    if element == FLOAT64 or element == COMPLEX128:
+        return 8
+    return 4 if element == FLOAT32 or element == COMPLEX64 else 0
 
 
 @native
@@ -179,6 +206,9 @@ def _add_reduction(
     order = COMMUTATIVE_ORDER if request.reduction.is_commutative else RANK_ORDER
     if plane.uses_tree_order or (code and datatype.has_exact_operations):
         order = TREE_ORDER
+    number_size = _get_number_size(datatype.element) if code == SUM and order != TREE_ORDER else 0
+    if number_size and algorithm == ALLREDUCE:
+        order = SUM_ORDER
     # Class 0 has no segments, which would split the items that a user's operation gets.
     size_class = classify_size(size) if code or algorithm == REDUCE_SCATTER else 0
     is_block_scatter = algorithm == REDUCE_SCATTER and route.receive_form != VECTOR_FORM
@@ -187,6 +217,7 @@ def _add_reduction(
     plan = find_plan(plane, request.communicator, algorithm, order, size_class, max(root, 0))
     signature = pack_call(route.call_code, -1, code, root)
     collective = add_collective(plane, request, plan, signature, size)
+    collective.reduction = -number_size
     if order == TREE_ORDER and has_kernel(datatype.numpy_element, code):
         collective.reduction = pack_call(0, datatype.numpy_element, code, 0)
     return collective
@@ -217,12 +248,29 @@ def _continue_collective(engine: Engine, collective: Collective) -> None:
 
 
 @native
+def _repeat_sum(plane: Plane, request: Request) -> None:
+    """Start an Allreduce again, with MPICH's order of NaNs. It keeps its tag."""
+    engine, first = plane.engine, request.collective
+    size_class = classify_size(first.size)
+    plan = find_plan(plane, request.communicator, ALLREDUCE, COMMUTATIVE_ORDER, size_class, 0)
+    request.collective = second = create_collective(engine, first.operation.header, plan)
+    second.operation.address, second.reduction = request, first.reduction
+    set_buffers(second, first.input_address, first.output_address, first.size, first.item_size)
+    release_operation(engine, first.operation)
+    release_collective(engine, first)
+    run_collective(engine, second)
+
+
+@native
 def combine_blocks(plane: Plane) -> None:
     """Continue each collective of `Engine.combining`, or mark it for a callback."""
     engine = plane.engine
     while engine.combining:
         collective = engine.combining
         engine.combining, request = collective.next_ready, Request(collective.operation.address)
+        if collective.reduction < 0:  # The transport adds these itself, but has found a NaN.
+            _repeat_sum(plane, request)
+            continue
         result, left = get_operand(collective, 0), get_operand(collective, 1)
         if request.reduction.code:
             element, right = request.datatype.element, get_operand(collective, 2)

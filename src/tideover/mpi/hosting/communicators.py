@@ -10,6 +10,7 @@ from tideover.mpi.data_plane.constants import (
     NEIGHBOR_EXCHANGE,
     NO_ALGORITHM,
     ROOT,
+    SUM_ORDER,
     TREE_ORDER,
 )
 from tideover.mpi.data_plane.state import Communicator
@@ -98,6 +99,8 @@ class HostedCommunicator:
             return mpich_order.plan_reduce_scatter(*call, uses_tree=not is_commutative)
         if order == TREE_ORDER:
             return select_plan(self._topology, algorithm, size_class, root, _RADIX)
+        if order == SUM_ORDER:
+            return mpich_order.plan_float_sum(self._topology, call[2], _RADIX)
         if algorithm == schedules.ALLREDUCE:
             return mpich_order.plan_allreduce(*call, is_commutative)
         if algorithm == schedules.REDUCE:

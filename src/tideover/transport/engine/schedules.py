@@ -7,6 +7,7 @@ several blocks holds them back to back, after their sizes if sizes vary.
 from tideover.native.functions import copy_bytes, native
 from tideover.native.heap import allocate, free
 from tideover.native.structures import Int64Array, get_size
+from tideover.transport.engine.float_sums import add_floats, has_nan
 from tideover.transport.engine.messaging import start_receive, start_send
 from tideover.transport.engine.operations import (
     append_operation,
@@ -38,8 +39,8 @@ from tideover.transport.engine.state import (
 
 # SEND_BLOCKS and RECEIVE_BLOCKS start a message. AWAIT_MESSAGES waits for all that are started.
 # The blocks of COPY_BLOCK are the target and the source, and those of COMBINE_BLOCKS the result,
-# the left operand and the right one.
-SEND_BLOCKS, RECEIVE_BLOCKS, AWAIT_MESSAGES, COPY_BLOCK, COMBINE_BLOCKS = range(5)
+# the left operand and the right one. CHECK_SUMS stops the plan if one of its blocks has a NaN.
+SEND_BLOCKS, RECEIVE_BLOCKS, AWAIT_MESSAGES, COPY_BLOCK, COMBINE_BLOCKS, CHECK_SUMS = range(6)
 
 # The algorithms that `transport.plans` has a plan for.
 BROADCAST, GATHER, SCATTER, ALLGATHER, ALLTOALL = range(5)
@@ -214,6 +215,15 @@ def _execute(engine: Engine, collective: Collective, instruction: Instruction) -
         _store_block(
             engine, collective, blocks[indices[0]], source.address, source.size, engine.rank
         )
+    elif kind == CHECK_SUMS:
+        for position in range(instruction.block_count):
+            block = blocks[indices[position]]
+            if has_nan(-collective.reduction, block.address, block.size):
+                collective.next_ready, engine.combining = engine.combining, collective
+                return False
+    elif collective.reduction < 0:
+        result, left, right = blocks[indices[0]], blocks[indices[1]], blocks[indices[2]]
+        add_floats(-collective.reduction, result.address, left.address, right.address, left.size)
     elif collective.reduction:
         element_type, operation = (
             collective.reduction >> 8 & 0xFF,

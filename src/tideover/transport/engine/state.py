@@ -243,7 +243,8 @@ class Collective(Structure):
 
     Attributes:
         size: The bytes of a block, or of the whole buffer if the plan has segments.
-        reduction: The `pack_call` of the type and the operation if they have a kernel, or else 0.
+        reduction: The `pack_call` of the type and the operation if they have a kernel, the negative
+            `number_size` of a sum that `float_sums` computes, or else 0.
         pending_count: The sends and receives that are incomplete.
         finished: Those that are complete, and not yet processed.
         retained: Operations whose memory a block refers to.
@@ -333,7 +334,7 @@ class Engine(Structure):
         first_ring: With `second_ring`, the addresses of the rings to the group's first two ranks.
         discards_sends: The rank is a shadow, which has no sockets.
         ready: Collectives whose sends and receives have all completed.
-        combining: Collectives that wait for the data plane to combine two blocks.
+        combining: Collectives that wait for the data plane to combine two blocks, or have a NaN.
         recent_calls: The headers of the newest collective calls, for error messages.
         poll_time: A wait polls for this long before it sleeps.
         blocked_time: A wait that moves no byte for this long is reported.

@@ -9,6 +9,7 @@ from tideover.native.heap import allocate
 from tideover.native.structures import Int32Array, get_size
 from tideover.transport.engine.schedules import (
     AWAIT_MESSAGES,
+    CHECK_SUMS,
     COMBINE_BLOCKS,
     COPY_BLOCK,
     RECEIVE_BLOCKS,
@@ -82,6 +83,10 @@ class PlanBuilder:
 
     def combine_into(self, result: int, left: int, right: int) -> None:
         self.steps.append(Step(COMBINE_BLOCKS, (), [result, left, right]))
+
+    def check_sums(self) -> None:
+        self.await_messages()
+        self.steps.append(Step(CHECK_SUMS, (), self.outputs))
 
     def move(self, target: int, source: int) -> None:
         """Like `copy`, for a `source` that is not used again."""

@@ -1,14 +1,18 @@
 """The plans of reductions that combine their operands as MPICH's pinned algorithms do.
 
-They depend only on the ranks. Each rank puts its own operand second if the operation is
+Their results depend only on the ranks. Each rank puts its own operand second if the operation is
 commutative, so the ranks' results differ where it is not so bit for bit, as with two NaNs.
 """
 
 from collections.abc import Sequence
 
+from tideover.transport.plans import reductions
 from tideover.transport.plans.builder import PlanBuilder
+from tideover.transport.plans.topology import Topology
 
 _SEGMENT_SIZE = 1 << 18
+# From this size on, a sum within a node is faster in slices.
+_MIN_SLICED_SIZE = 1 << 14
 # From this total size on, MPICH's reduce-scatter is a pairwise exchange, not recursive halving.
 _PAIRWISE_EXCHANGE_SIZE = 1 << 19
 
@@ -69,6 +73,22 @@ def plan_allreduce(rank: int, rank_count: int, size: int, is_commutative: bool) 
     builder.move(accumulator.output, accumulator.value)
     if is_paired:
         builder.send([rank - 1], [accumulator.output])
+    return builder
+
+
+def plan_float_sum(topology: Topology, size: int, radix: int) -> PlanBuilder:
+    """Add along the tree of recursive doubling, on routes that follow the nodes.
+
+    Only the order within each pair of operands differs, and that matters only for two NaNs. All
+    ranks get the same sums, so all find a NaN, and then repeat the call with `plan_allreduce`.
+    """
+    run_count, is_large = len(topology.run_bounds) - 1, size >= _MIN_SLICED_SIZE
+    has_few_shared_nodes = topology.size < 2 * run_count
+    if topology.size <= 2 or (has_few_shared_nodes if is_large else topology.is_one_run):
+        return plan_allreduce(topology.rank, topology.size, size, is_commutative=True)
+    pair_count = topology.size - (1 << topology.size.bit_length() - 1)
+    builder = reductions.plan_allreduce(topology, size, radix, 2 * pair_count)
+    builder.check_sums()
     return builder
 
 

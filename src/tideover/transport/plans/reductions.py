@@ -34,15 +34,19 @@ Part = tuple[range, Sequence[int]]
 class _Reduction:
     """`size` is 0 for values that cannot be divided.
 
+    With `paired_count`, only that many ranks form the tree's lowest level, and each later rank
+    takes the position of a pair.
+
     Attributes:
         slice_index: This rank owns that slice, if there are that many.
     """
 
-    def __init__(self, topology: Topology, size: int) -> None:
+    def __init__(self, topology: Topology, size: int, paired_count: int | None = None) -> None:
         min_size, max_size = _MIN_SLICE_SIZE, _MAX_SLICE_SIZE
         if not topology.is_one_run:
             min_size, max_size = _MIN_REMOTE_SLICE_SIZE, _MAX_REMOTE_SLICE_SIZE
         self.topology = topology
+        self._paired_count = topology.size if paired_count is None else paired_count
         min_run_size = min(stop - start for start, stop in pairwise(topology.run_bounds))
         self.slice_count = max(1, min(size // min_size, min_run_size))
         self.slice_index = topology.rank - topology.run.start
@@ -52,8 +56,12 @@ class _Reduction:
         if size >= min_size:
             self.builder.segment_size = self.slice_count * max_size
 
+    def _locate_leaves(self, *ranks: int) -> list[int]:
+        """Return the position of each rank among the tree's leaves, and then their count."""
+        return [rank + max(rank - self._paired_count, 0) for rank in (*ranks, self.topology.size)]
+
     def receive_part(self, peer: int, ranks: range) -> Part:
-        subtree_count = len(list_subtrees(ranks.start, ranks.stop, self.topology.size))
+        subtree_count = len(list_subtrees(*self._locate_leaves(ranks.start, ranks.stop)))
         blocks = self.builder.add_scratch(subtree_count)
         self.builder.receive(peer, blocks)
         return ranks, blocks
@@ -64,7 +72,7 @@ class _Reduction:
         start, values = parts[0][0].start, list(parts[0][1])
         for ranks, blocks in parts[1:]:
             values += blocks
-            for index in plan_combinations(start, ranks.start, ranks.stop, self.topology.size):
+            for index in plan_combinations(*self._locate_leaves(start, ranks.start, ranks.stop)):
                 left, right = values[index], values.pop(index + 1)
                 values[index] = self.builder.combine(left, right, may_reuse_left=True)
         return values
@@ -115,14 +123,53 @@ class _Reduction:
             )
         return values
 
+    def reduce_by_halves(self, runs: range, values: list[int]) -> tuple[list[int], list[int]]:
+        """Collect the own slice of `runs` at the one that `_select_root` gives.
+
+        Return the blocks there, and the ranks that this one has received from. Any other run gets
+        no blocks, and receives the result.
+        """
+        if len(runs) == 1:
+            return values, []
+        bounds, halves = self.topology.run_bounds, _split_runs(runs)
+        is_left = self.topology.run_index in halves[0]
+        own, other = halves if is_left else halves[::-1]
+        values, children = self.reduce_by_halves(own, values)
+        if not values:
+            return values, children
+        peer = bounds[self._select_root(other)] + self.slice_index
+        if self._select_root(runs) in other:
+            self.builder.send([peer], values)
+            self.builder.receive(peer, [self.builder.outputs[self.slice_index]])
+            self.builder.await_messages()
+            return [], children
+        parts = [
+            (range(bounds[own.start], bounds[own.stop]), values),
+            self.receive_part(peer, range(bounds[other.start], bounds[other.stop])),
+        ]
+        return self.merge_parts(parts if is_left else parts[::-1]), [peer, *children]
+
+    def _select_root(self, runs: range) -> int:
+        """Each bit of the slice's index decides one level, so the slices share the links evenly."""
+        while len(runs) > 1:
+            runs = _split_runs(runs)[self.slice_index >> (len(runs) - 1).bit_length() - 1 & 1]
+        return runs[0]
+
     def receive_slices(self, first_owner: int) -> None:
         for index, block in enumerate(self.builder.outputs):
             if first_owner + index != self.topology.rank:
                 self.builder.receive(first_owner + index, [block])
 
 
-def plan_allreduce(topology: Topology, size: int, radix: int) -> PlanBuilder:
-    reduction = _Reduction(topology, size)
+def _split_runs(runs: range) -> tuple[range, range]:
+    middle = 1 << (len(runs) - 1).bit_length() - 1
+    return runs[:middle], runs[middle:]
+
+
+def plan_allreduce(
+    topology: Topology, size: int, radix: int, paired_count: int | None = None
+) -> PlanBuilder:
+    reduction = _Reduction(topology, size, paired_count)
     builder, index = reduction.builder, reduction.slice_index
     if topology.is_one_run and reduction.slice_count == 1:
         # On 32 ranks, doubling takes half the time of a tree and its broadcast.
@@ -132,12 +179,17 @@ def plan_allreduce(topology: Topology, size: int, radix: int) -> PlanBuilder:
         return builder
     values = reduction.collect_run()
     if reduction.is_owner:
-        radix = radix if size < _MIN_SLICE_SIZE else 2  # That sends the fewest bytes.
-        (result,) = reduction.exchange(
-            topology.run_bounds, topology.run_index, radix, values, index
-        )
-        builder.move(builder.outputs[index], result)
-        builder.send(topology.list_others(topology.run), [builder.outputs[index]])
+        bounds, output = topology.run_bounds, builder.outputs[index]
+        children: list[int] = []
+        if reduction.slice_count > 1 and len(bounds) > 3:
+            # That has twice the rounds of an exchange, but each level halves the bytes per node.
+            values, children = reduction.reduce_by_halves(range(len(bounds) - 1), values)
+        else:
+            radix = radix if size < _MIN_SLICE_SIZE else 2  # That sends the fewest bytes.
+            values = reduction.exchange(bounds, topology.run_index, radix, values, index)
+        if values:
+            builder.move(output, *values)
+        builder.send([*children, *topology.list_others(topology.run)], [output])
     reduction.receive_slices(topology.run.start)
     return builder
 
