@@ -3,9 +3,6 @@
 `left` is MPI's `invec` and `right` its `inoutvec`. `result` may be either of them.
 """
 
-# A test for membership in a tuple would be a loop.
-# ruff: noqa: SIM109
-
 from collections.abc import Callable
 from typing import Any
 

@@ -1,6 +1,7 @@
 """Prepares reductions, and combines their blocks with a kernel or with the user's function."""
 
 # A test for membership in a tuple would be a loop.
+# ruff: noqa: SIM109
 
 from errno import ENOMEM
 

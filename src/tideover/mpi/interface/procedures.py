@@ -10,11 +10,9 @@ from tideover.mpi.interface.abi import HANDLE_KINDS, MPICH, OPEN_MPI, PREDEFINED
 
 _STATUS_CONVERSIONS = ("c2f", "f2c", "c2f08", "f082c", "f082f", "f2f08")
 # The size in bytes of each type of MPI_Sizeof, by its name in `use mpi` and in mpi_f08.
-_MPICH_SIZES = {
-    **{"ch1": 1, "l4": 4, "r4": 4, "r8": 8, "cx8": 8, "cx16": 16},
-    **{"ch": 1, "l": 4, "r": 4, "d": 8, "cx": 8, "dcx": 16, "i": 4},  # Intel MPI's names.
-    **{f"i{size}": size for size in (1, 2, 4, 8)},
-}
+_MPICH_SIZES = {"ch1": 1, "l4": 4, "r4": 4, "r8": 8, "cx8": 8, "cx16": 16}
+_MPICH_SIZES |= {f"i{size}": size for size in (1, 2, 4, 8)}
+_MPICH_SIZES |= {"ch": 1, "l": 4, "r": 4, "d": 8, "cx": 8, "dcx": 16, "i": 4}  # Intel MPI's names.
 _NUMERIC_SIZES = {
     **{f"int{bits}": bits // 8 for bits in (8, 16, 32, 64)},
     **{f"real{bits}": bits // 8 for bits in (32, 64, 128)},
