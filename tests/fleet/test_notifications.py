@@ -139,7 +139,7 @@ def test_status_allows_for_a_program_without_collectives_of_all_ranks(has_declar
     )
     text = format_status("job", status)
     assert "a rank is slow or hung" in text
-    assert ("makes no blocking collective of all ranks" in text) != has_declared_steps
+    assert ("computes without communication" in text) != has_declared_steps
 
 
 def test_recomputed_steps_are_no_progress():

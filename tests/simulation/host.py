@@ -9,7 +9,14 @@ from tests.simulation.links import Link
 from tests.simulation.ranks import Instance
 from tideover.agent.cache.store_transfer import MAX_IN_FLIGHT_BYTES, MIN_MEASURED_SHARE
 from tideover.protocol import events, history, instructions
-from tideover.protocol.messages import Directive, Measurements, NodeDescription, Plan, PlanUpdate
+from tideover.protocol.messages import (
+    CpuSpeed,
+    Directive,
+    Measurements,
+    NodeDescription,
+    Plan,
+    PlanUpdate,
+)
 from tideover.protocol.node import Node
 from tideover.protocol.store_probe import MIN_FAILURE_COUNT
 
@@ -55,6 +62,9 @@ class Host:
             longest_step_seconds=world.scenario.step_seconds * world.scenario.boundary_stride,
             free_memory_bytes=world.scenario.free_memory_bytes,
         )
+        if (slow_ids := world.scenario.slow_cpu_ids) is not None:
+            speed = CpuSpeed(1 if self.id in slow_ids else 3, index)
+            self._measurements = msgspec.structs.replace(self._measurements, speed=speed)
         self.record(
             history.NodeStarted(index, self.failure_domain, world.parameters.max_loss_seconds)
         )

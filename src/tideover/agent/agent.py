@@ -369,6 +369,8 @@ class Agent:
                 transfer_seconds=self._transfers.transfer_seconds,
                 upload_seconds=self._transfers.upload_seconds,
                 free_memory_bytes=self._resources.free_bytes,
+                used_memory_bytes=self._resources.used_bytes,
+                speed=self._resources.speed_meter.speed,
                 checkpoint_seconds=self._ranks.slowdown.checkpoint_seconds,
                 flush_share=self._ranks.slowdown.flush_share,
                 longest_step_seconds=max(

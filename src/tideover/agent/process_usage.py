@@ -15,7 +15,7 @@ MIN_CPU_SHARE = 0.02
 CPU_WINDOW_SECONDS = 10.0
 # It counts as computing for this long afterwards, since it may alternate with waits for a disk.
 CPU_MEMORY_SECONDS = 60.0
-_USER_TIME_FIELD, _SYSTEM_TIME_FIELD = 14, 15
+_CPU_TIME_FIELDS = slice(14, 18)  # User and system time, and those of the reaped children.
 _RANK_DEPTH = 4  # Below the fork server, the keeper and the supervisor.
 _TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 
@@ -48,7 +48,7 @@ def read_descendants() -> dict[int, ProcessUsage]:
                 int(status[name].split()[0]) << 10
                 for name in ("RssAnon", "RssFile", "RssShmem", "VmHWM")
             )
-            ticks = int(fields[_USER_TIME_FIELD]) + int(fields[_SYSTEM_TIME_FIELD])
+            ticks = sum(map(int, fields[_CPU_TIME_FIELDS]))
             role: Role = "retainer" if status["Name"] == RETAINER_NAME else "runtime"
             role = "rank" if depth >= _RANK_DEPTH else role
             seconds = ticks / _TICKS_PER_SECOND

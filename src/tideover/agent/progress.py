@@ -24,16 +24,36 @@ class ProgressClock:
     def __init__(self) -> None:
         self._highest_step = -1
         self._advanced_at = 0.0
+        self._call_count: int | None = None
+        self._called_at: float | None = None
 
     def annotate_status(self, status: JobStatus | None, now: float) -> JobStatus | None:
         """Set the fields on progress. `status` is None while another node coordinates."""
         if status is None:
-            self._highest_step = -1
+            self._highest_step, self._call_count, self._called_at = -1, None, None
             return None
         if status.step > self._highest_step:
             self._highest_step, self._advanced_at = status.step, now
-        seconds = now - self._advanced_at
-        return replace(status, highest_step=self._highest_step, seconds_without_progress=seconds)
+        if self._call_count is not None and status.call_count > self._call_count:
+            self._called_at = now
+        self._call_count = status.call_count
+        return replace(
+            status,
+            highest_step=self._highest_step,
+            seconds_without_progress=now - self._advanced_at,
+            seconds_without_calls=None if self._called_at is None else now - self._called_at,
+        )
+
+
+def advances_without_steps(status: JobStatus, min_seconds: float) -> bool:
+    """Return whether the ranks communicate, but have made no collective of all ranks lately."""
+    return (
+        status.state == "running"
+        and not status.has_declared_steps
+        and status.step == status.highest_step
+        and status.seconds_without_calls is not None
+        and status.seconds_without_calls < min_seconds <= status.seconds_without_progress
+    )
 
 
 def describe_stall(status: JobStatus, min_seconds: float) -> str | None:
@@ -42,6 +62,7 @@ def describe_stall(status: JobStatus, min_seconds: float) -> str | None:
     if (
         status.has_ended
         or status.is_outdated
+        or advances_without_steps(status, min_seconds)
         or seconds < max(min_seconds, _SLOW_STEP_FACTOR * status.step_seconds)
     ):
         return None
@@ -49,5 +70,5 @@ def describe_stall(status: JobStatus, min_seconds: float) -> str | None:
     if status.state == "running" and status.step < status.highest_step:
         reason = f"after a rollback it repeats the steps up to {status.highest_step}"
     elif status.state == "running" and not status.message and not status.has_declared_steps:
-        reason = f"either the program makes no blocking collective of all ranks, or {reason}"
+        reason = f"either the program computes without communication, or {reason}"
     return f"no new step for {format_duration(seconds)}: {reason}"

@@ -12,6 +12,7 @@ from tideover.agent.cache import capacity
 from tideover.agent.cache.spill import prepare_capture, shrink_cache
 from tideover.agent.cache.store_transfer import MAX_IN_FLIGHT_BYTES
 from tideover.agent.context import NodeContext
+from tideover.agent.cpu_speed import SpeedMeter
 from tideover.agent.local_faults import find_local_fault
 from tideover.agent.memory import count_oom_kills, read_memory
 from tideover.agent.process_usage import (
@@ -58,7 +59,7 @@ class NodeResources:
     def __init__(self, context: NodeContext) -> None:
         self.free_bytes = capacity.get_free_memory(context.settings)
         self.is_restoring = False
-        self.activity = ActivityMeter()
+        self.activity, self.speed_meter = ActivityMeter(), SpeedMeter()
         self._context, self._pool = context, context.cache.pool
         self._is_budget_fixed = context.settings.cache_memory_bytes is not None
         self._growth = GrowthEstimator()
@@ -74,6 +75,11 @@ class NodeResources:
         self._pool.disk_budget_bytes = capacity.measure_disk_budget(context)
         if not self._is_budget_fixed and is_in_memory(self._pool.spill_directory):
             self._pool.has_disk = False
+
+    @property
+    def used_bytes(self) -> int:
+        """The memory of the ranks and of the cache."""
+        return self._rank_bytes + self._pool.memory_bytes
 
     async def run(self) -> None:
         """Sample until cancelled."""
@@ -179,6 +185,7 @@ class NodeResources:
         self._rank_pids = [pid for pid, usage in usages.items() if usage.role == "rank"]
         self._rank_bytes = sum(usages[pid].anonymous_bytes for pid in self._rank_pids)
         self.activity.add_sample(usages, time.monotonic())
+        self.speed_meter.add_sample(usages)
         for pid in usages.keys() - self._known_pids:
             raise_oom_score(pid)
         self._known_pids = set(usages)

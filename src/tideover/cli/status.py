@@ -21,6 +21,7 @@ if TYPE_CHECKING:
 
 WATCH_PERIOD_SECONDS = 1.0
 MIN_STALL_SECONDS = 10.0
+MIN_EQUAL_SPEED = 0.95
 
 
 def show_status(
@@ -70,16 +71,21 @@ def _watch_status(client: "JobClient") -> Iterator["JobStatus"]:
 
 def format_status(job_name: str, job_status: "JobStatus") -> str:
     """Return the job's figures, and a table of its nodes."""
-    from tideover.agent.progress import describe_stall
+    from tideover.agent.progress import advances_without_steps, describe_stall
 
     total = "" if job_status.step_count is None else f" of {job_status.step_count}"
     rows = [
         ("Job", job_name),
         ("State", job_status.state),
         ("Step", f"{job_status.step}{total}"),
-        ("Committed step", str(job_status.committed_step)),
-        ("Step in the store", str(job_status.store_step)),
     ]
+    if advances_without_steps(job_status, MIN_STALL_SECONDS):
+        rows.append(("Step rate", "none: the ranks communicate without a collective of all ranks"))
+        rows.append(("Communication calls", f"{job_status.call_count:,}"))
+    elif job_status.step_seconds and job_status.state == "running":
+        rows.append(("Step rate", _format_step_rate(job_status.step_seconds)))
+    rows.append(("Committed step", str(job_status.committed_step)))
+    rows.append(("Step in the store", str(job_status.store_step)))
     if job_status.nodes:
         rows.append(("Work at risk", format_duration(job_status.seconds_at_risk)))
     if job_status.checkpoint_interval_seconds is not None:
@@ -95,6 +101,7 @@ def format_status(job_name: str, job_status: "JobStatus") -> str:
     if job_status.step_count and job_status.step_seconds and job_status.state == "running":
         remaining_step_count = job_status.step_count - job_status.step
         rows.append(("ETA", format_duration(remaining_step_count * job_status.step_seconds)))
+    rows += _summarize_hosts([node for node in job_status.nodes if node.ranks])
     sections = [format_table(rows), job_status.message.rstrip()]
     if stall := describe_stall(job_status, MIN_STALL_SECONDS):
         sections[1] = f"Not advancing: {stall}"
@@ -104,9 +111,37 @@ def format_status(job_name: str, job_status: "JobStatus") -> str:
         age = format_duration(max(0.0, time.time() - job_status.last_problem_time))
         sections.append(f"Last problem, {age} ago: {job_status.last_problem}")
     if job_status.nodes:
-        header = ("NODE", "PID", "DOMAIN", "RANKS", "STATE SIZE", "REPLICAS", "NOTES")
+        header = (
+            "NODE",
+            "PID",
+            "DOMAIN",
+            "RANKS",
+            "STATE SIZE",
+            "MEMORY",
+            "SPEED",
+            "REPLICAS",
+            "NOTES",
+        )
         sections.append(format_table([header, *map(_format_node, job_status.nodes)]))
     return "\n\n".join(filter(None, sections))
+
+
+def _format_step_rate(step_seconds: float) -> str:
+    units = ((1, "second"), (60, "minute"), (3600, "hour"))
+    seconds, name = next((item for item in units if step_seconds <= item[0]), units[-1])
+    rate = seconds / step_seconds
+    return f"{rate:,.{0 if rate >= 100 else 2}f} per {name}"
+
+
+def _summarize_hosts(nodes: Sequence["NodeStatus"]) -> Iterator[tuple[str, str]]:
+    if used_bytes := sum(node.used_memory_bytes for node in nodes):
+        fullest = min(nodes, key=lambda node: node.free_memory_bytes)
+        free_size = format_size(fullest.free_memory_bytes)
+        yield "Memory", f"{format_size(used_bytes)}; the least free is {free_size}, on {fullest.id}"
+    if speeds := [(node.relative_speed, node.id) for node in nodes if node.relative_speed]:
+        speed, node_id = min(speeds)
+        text = f"{node_id}, at {speed:.0%} of the median speed"
+        yield "Slowest node", text if speed < MIN_EQUAL_SPEED else "none: the speeds are equal"
 
 
 def _describe_resume(job_status: "JobStatus") -> str:
@@ -142,6 +177,8 @@ def _format_node(node: "NodeStatus") -> tuple[str, ...]:
     notes = ["coordinator"] if node.is_coordinator else []
     if node.incoming_ranks:
         notes.append(f"receiving ranks {format_ranks(node.incoming_ranks)}")
+    if node.is_slow:
+        notes.append("slow")
     if node.is_draining:
         notes.append("draining")
     if node.seconds_to_deadline is not None:
@@ -152,6 +189,8 @@ def _format_node(node: "NodeStatus") -> tuple[str, ...]:
         node.failure_domain,
         format_ranks(node.ranks) or "spare",
         format_size(node.state_bytes) if node.state_bytes else "-",
+        format_size(node.used_memory_bytes) if node.used_memory_bytes else "-",
+        f"{node.relative_speed:.0%}" if node.relative_speed else "-",
         ",".join([*node.replica_nodes, *(["store"] if node.is_in_store else [])]) or "-",
         ", ".join(notes),
     )

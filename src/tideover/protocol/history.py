@@ -246,6 +246,13 @@ class NodeLost(Entry, frozen=True):
     reason: str
 
 
+class NodeSlowed(Entry, frozen=True):
+    """A node that runs ranks has had `relative_speed` times the median speed for a while."""
+
+    member_id: str
+    relative_speed: float
+
+
 class PhaseStarted(Entry, frozen=True):
     """Sources hold the ranks or pieces that a takeover or a restore moves to the targets."""
 
@@ -367,6 +374,7 @@ AnyEntry = (
     | CoordinatorStarted
     | NodeJoined
     | NodeLost
+    | NodeSlowed
     | PhaseStarted
     | AppendStarted
     | RecordAppended

@@ -343,6 +343,7 @@ class Progress(Value, frozen=True):
         is_computing: The node's processes have recently used CPU time, or wait for the store.
         step_count: The job's number of steps, if the program has announced it.
         lag_seconds: For a shadow, its source's running time since the shadow's position.
+        call_count: The communication calls that the ranks have started since their last load.
     """
 
     instance_id: str
@@ -358,11 +359,22 @@ class Progress(Value, frozen=True):
     is_computing: bool = False
     step_count: int | None = None
     lag_seconds: float | None = None
+    call_count: int = 0
 
     @property
     def is_active(self) -> bool:
         """Whether the instance works without waiting for another."""
         return self.is_awaited or (bool(self.busy_ranks) and not self.is_stopped)
+
+
+class CpuSpeed(Value, frozen=True):
+    """The `rate` at which a node runs a fixed computation, times the share of a CPU that it gets.
+
+    Nodes that run on the same CPUs of one machine have the same `cpu_set_id`.
+    """
+
+    rate: float
+    cpu_set_id: int
 
 
 class Measurements(Value, frozen=True):
@@ -374,6 +386,7 @@ class Measurements(Value, frozen=True):
         longest_step_seconds: Of the recent steps, whose mean is `step_seconds`.
         upload_seconds: The time in which the running uploads, at their present rate, would end
             their requests in flight and then send their bundles once more.
+        used_memory_bytes: That of the ranks and of the cache.
     """
 
     step_seconds: float = 0.0
@@ -384,6 +397,8 @@ class Measurements(Value, frozen=True):
     flush_share: float | None = None
     longest_step_seconds: float = 0.0
     upload_seconds: float = 0.0
+    used_memory_bytes: int = 0
+    speed: CpuSpeed | None = None
 
 
 class Refusal(Value, frozen=True):

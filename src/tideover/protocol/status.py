@@ -27,6 +27,9 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
         replica_nodes: The other holders of this node's pieces of the newest commit.
         is_draining: The node leaves as soon as the job has enough nodes without it.
         is_in_store: The store has this node's pieces of the newest commit.
+        used_memory_bytes: That of its ranks and of its cache.
+        relative_speed: That of its CPUs over the median of the nodes with ranks, once it is known.
+        is_slow: Its ranks move as soon as there is a faster spare.
     """
 
     id: str
@@ -41,6 +44,10 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     state_bytes: int
     is_draining: bool = False
     is_in_store: bool = False
+    used_memory_bytes: int = 0
+    free_memory_bytes: int = 0
+    relative_speed: float | None = None
+    is_slow: bool = False
 
 
 class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -48,6 +55,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
 
     Attributes:
         has_declared_steps: The steps are those of `job.run`, not collective calls.
+        call_count: The communication calls that the ranks have started since their last load.
         committed_step: 0 before the first commit; likewise `store_step`.
         seconds_at_risk: The computing time that a sudden loss would cost now.
         checkpoint_cost_seconds: The time that a recent checkpoint added to the steps.
@@ -57,6 +65,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
         last_problem_time: When it did, in seconds since the Unix epoch.
         highest_step: Under this coordinator. It exceeds `step` while lost steps are repeated.
         seconds_without_progress: Since the job reached `highest_step`.
+        seconds_without_calls: Since `call_count` last rose, if it has under this coordinator.
         is_outdated: The job has no outcome, and no coordinator answers or writes its status.
         has_permanent_failure: An earlier release has found the job's checkpoints to be incomplete.
         reported_at: When the coordinator made the snapshot, in seconds since the Unix epoch.
@@ -66,6 +75,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     step: int = 0
     step_count: int | None = None
     has_declared_steps: bool = False
+    call_count: int = 0
     committed_step: int = 0
     store_step: int = 0
     step_seconds: float = 0.0
@@ -80,6 +90,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     last_problem_time: float | None = None
     highest_step: int = 0
     seconds_without_progress: float = 0.0
+    seconds_without_calls: float | None = None
     reported_at: float | None = None
     is_outdated: bool = False
     has_permanent_failure: bool = False

@@ -8,6 +8,8 @@ from enum import IntEnum
 STEP_BIT_COUNT = 48
 # The word after a rank's step word has the job's number of steps, or 0 if that is unknown.
 STEP_COUNT_INDEX = 1
+# The next one counts the rank's communication calls. It is only shown, and is not saved.
+CALL_COUNT_INDEX = 2
 NO_LIMIT = 1 << 62
 
 

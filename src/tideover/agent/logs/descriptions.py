@@ -30,6 +30,11 @@ def describe_entry(entry: history.AnyEntry) -> str | None:
             )
         case history.NodeLost():
             return f"{entry.member_id} is gone: {entry.reason}"
+        case history.NodeSlowed():
+            return (
+                f"{entry.member_id} runs at {entry.relative_speed:.0%} of the median node's speed; "
+                "its ranks move as soon as there is a faster spare"
+            )
         case history.RecoveryFinished() if entry.kind != "start" or entry.step > 1:
             return f"{_RECOVERY_VERBS[entry.kind]} step {entry.step}"
         case history.CapacityChanged():

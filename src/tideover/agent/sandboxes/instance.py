@@ -186,6 +186,7 @@ class SandboxInstance:
             traffic=self.links.measure_traffic() if is_stalled else (),
             step_count=limit.get_step_count(),
             lag_seconds=self.shadowing.lag_seconds,
+            call_count=limit.count_calls(),
         )
 
     def _resume(self, generation: Epoch) -> None:

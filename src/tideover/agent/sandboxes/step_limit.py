@@ -8,7 +8,14 @@ import mmap
 import os
 import threading
 
-from tideover.protocol.steps import NO_LIMIT, STEP_COUNT_INDEX, Stage, encode_step, get_stage
+from tideover.protocol.steps import (
+    CALL_COUNT_INDEX,
+    NO_LIMIT,
+    STEP_COUNT_INDEX,
+    Stage,
+    encode_step,
+    get_stage,
+)
 from tideover.support.libc import create_memory_file
 
 LIMIT_OFFSET = 0
@@ -51,6 +58,10 @@ class StepLimit:
     def get_step_count(self) -> int | None:
         """Return the number of steps that the first rank has announced."""
         return self._words[_WORDS_PER_RANK + STEP_COUNT_INDEX] or None
+
+    def count_calls(self) -> int:
+        """Return how many communication calls the ranks have started since `clear_steps`."""
+        return sum(self._words[_WORDS_PER_RANK + CALL_COUNT_INDEX :: _WORDS_PER_RANK])
 
     def clear_steps(self) -> None:
         """Forget the words of an incarnation that has ended."""

@@ -9,6 +9,7 @@ from tideover.analysis.losses import Interruption
 from tideover.analysis.report.nodes import NodeHistory
 from tideover.analysis.summary import Summary
 from tideover.protocol import history
+from tideover.support.units import format_duration
 
 
 class InterruptionStatistics(NamedTuple):
@@ -63,6 +64,15 @@ def describe_cause(index: EventIndex, interruption: Interruption) -> str:
     return ", ".join(f"{item.source_id} to {item.target_id} ({item.method})" for item in moves)
 
 
+def _describe_slow_node(index: EventIndex, entry: history.NodeSlowed) -> str:
+    text = f"{entry.member_id} ran at {entry.relative_speed:.0%} of the median node's speed"
+    for move in index.select(history.TakeoverFinished):
+        if move.source_id == entry.member_id and move.time >= entry.time:
+            delay = format_duration(move.time - entry.time)
+            return f"{text}; its ranks moved to {move.target_id} {delay} later"
+    return f"{text}; no faster spare took its ranks"
+
+
 def sum_usage(nodes: list[NodeHistory]) -> NodeUsage:
     """Return the totals of `nodes`."""
     return NodeUsage(
@@ -82,9 +92,10 @@ def sum_usage_by_domain(nodes: list[NodeHistory]) -> list[tuple[str, NodeUsage]]
 
 
 def group_problems(index: EventIndex, excluded_message: str) -> list[ProblemGroup]:
-    """Return the warnings, rank failures, failed runs and skipped faults, newest first."""
+    """Return the warnings, slow nodes, failures and skipped faults, newest first."""
     problems: list[tuple[history.Entry, str]] = [
         *((entry, entry.message) for entry in index.select(history.Problem)),
+        *((entry, _describe_slow_node(index, entry)) for entry in index.select(history.NodeSlowed)),
         *(
             (entry, entry.reason)
             for entry in index.select(history.InstanceEnded)

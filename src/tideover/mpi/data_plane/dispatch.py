@@ -91,7 +91,7 @@ from tideover.native import libc
 from tideover.native.functions import allocate_on_stack, callback, external, fence_memory, native
 from tideover.native.heap import get_heap, select_heap
 from tideover.native.structures import Int32Array, Int64Array, get_size
-from tideover.protocol.steps import STEP_BIT_COUNT, STEP_COUNT_INDEX
+from tideover.protocol.steps import CALL_COUNT_INDEX, STEP_BIT_COUNT, STEP_COUNT_INDEX
 from tideover.transport.engine.receive_log import record_mark
 
 _WAIT_SIZE = get_size(Wait)
@@ -269,6 +269,7 @@ def _start_call(plane: Plane, call: Call, route: Route) -> None:
 def _start_communication(plane: Plane, call: Call, route: Route) -> None:
     """The last argument is the request, if the routine returns one."""
     kind, last_index, request = route.kind, call.argument_count - 1, Request(0)
+    Int64Array(plane.step)[CALL_COUNT_INDEX] += 1
     if route.is_immediate:
         check_pointer(plane, call, last_index)
     if kind == constants.SEND_ROUTE or kind == constants.RECEIVE_ROUTE:

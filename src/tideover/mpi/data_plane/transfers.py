@@ -43,7 +43,8 @@ from tideover.mpi.data_plane.requests import (
 )
 from tideover.mpi.data_plane.state import Communicator, Plane, Request, Route
 from tideover.native.functions import allocate_on_stack, native
-from tideover.native.structures import Int32Array
+from tideover.native.structures import Int32Array, Int64Array
+from tideover.protocol.steps import CALL_COUNT_INDEX
 from tideover.transport.engine.matching import find_message
 from tideover.transport.engine.messaging import flush_sends, start_receive, start_send
 from tideover.transport.engine.state import ANY_SIZE, HEADER_SIZE, Collective, Header, Operation
@@ -155,6 +156,7 @@ def start_transfer(plane: Plane, call: Call, route: Route) -> Request:
 
 @native
 def start_persistent(plane: Plane, handles: Int32Array, count: int) -> None:
+    Int64Array(plane.step)[CALL_COUNT_INDEX] += 1
     for index in range(count):
         request = find_request(plane, handles[index])
         if request and (request.is_active or not request.is_persistent):

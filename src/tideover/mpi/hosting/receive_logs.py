@@ -15,7 +15,7 @@ from tideover.mpi.hosting.arena import create_structure
 from tideover.mpi.hosting.events import EventSet
 from tideover.mpi.hosting.process import Process
 from tideover.native import heap
-from tideover.protocol.steps import NO_LIMIT, STEP_COUNT_INDEX
+from tideover.protocol.steps import CALL_COUNT_INDEX, NO_LIMIT
 from tideover.support.libc import PAGE_SIZE
 from tideover.transport.engine import receive_log
 from tideover.transport.engine.state import ReceiveLog, Word
@@ -171,7 +171,7 @@ class LogReplayer:
         """The rank gets private step words, so that no limit stops it and no step is reported."""
         self._process = process
         process.arena.select()
-        process.plane.step = Word(heap.allocate_zeros(_WORD.size * (STEP_COUNT_INDEX + 1)))
+        process.plane.step = Word(heap.allocate_zeros(_WORD.size * (CALL_COUNT_INDEX + 1)))
         process.plane.limit = create_structure(Word)
         process.plane.step.value, process.plane.limit.value = step, NO_LIMIT
         self._replay = replay = process.plane.replay = create_structure(Replay)

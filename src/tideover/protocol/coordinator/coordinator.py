@@ -50,6 +50,7 @@ from tideover.protocol.coordinator.restore_point import RestorePoint
 from tideover.protocol.coordinator.retention import Retention
 from tideover.protocol.coordinator.save_requests import SaveRequests
 from tideover.protocol.coordinator.slow_links import SlowLinks
+from tideover.protocol.coordinator.slow_nodes import SlowNodes
 from tideover.protocol.coordinator.status import StatusView
 from tideover.protocol.coordinator.store_reader import StoreReader
 from tideover.protocol.coordinator.takeover import Takeover
@@ -126,9 +127,10 @@ class Coordinator:
             environment, members, log, inventory, redundancy, costs, rank_map, termination
         )
         precopy = Precopy(environment, members, log, costs, checkpoints)
+        self._slow_nodes = slow_nodes = SlowNodes(environment, members, rank_map, hosts)
         self._takeovers = takeovers = Takeovers(
             environment, members, log, inventory, costs, rank_map, hosts, checkpoints, precopy,
-            takeover_table,
+            slow_nodes, takeover_table,
         )  # fmt: skip
         self._restore_point = restore_point = RestorePoint(
             environment, log, inventory, reader, are_holders_gone=are_holders_gone
@@ -187,7 +189,7 @@ class Coordinator:
         )  # fmt: skip
         self._status = StatusView(
             environment, members, log, inventory, costs, adoption, rank_map, hosts, checkpoints,
-            takeovers, recovery, capacity, flush, termination, loss_bound,
+            takeovers, recovery, capacity, flush, termination, loss_bound, slow_nodes, progress,
         )  # fmt: skip
 
         output.append(history.CoordinatorStarted(ballot=leader.ballot))
@@ -426,6 +428,7 @@ class Coordinator:
         elif newest is not None and newest.is_final:
             self._finish.finish_ranks(newest)
         else:
+            self._slow_nodes.update_speeds()
             takeovers.update_takeovers()
             self._cut_schedule.schedule_cut()
         self._capacity.record_change(self._environment.now - self._adoption.started_at)

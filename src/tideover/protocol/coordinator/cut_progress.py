@@ -29,6 +29,8 @@ MIN_BACKOFF_SECONDS = 0.005
 MAX_BACKOFF_SECONDS = 1.0
 # A longer try has waited for a suspended node, which is no fault of the program.
 MAX_COUNTED_TRY_SECONDS = 8.0
+# A shorter obstacle is routine, and the user is not told of it.
+MIN_REPORTED_OBSTACLE_SECONDS = 5.0
 
 
 @dataclass(eq=False)
@@ -44,6 +46,7 @@ class CutProgress:
     _termination: Termination
     _loss_bound: LossBound
     # The tries in a row that have had an obstacle, their duration, and the end of the last.
+    _obstacle: str = ""
     _obstacle_count: int = 0
     _obstructed_seconds: float = 0.0
     _obstructed_at: float = 0.0
@@ -51,6 +54,15 @@ class CutProgress:
     _followed_commit: object = None
     _boundary_id: str | None = None
     _stall: tuple[int, float] | None = None
+
+    def describe_obstacle(self) -> str:
+        """Return why the tries at a cut have failed for a while, or "" if they have not."""
+        if self._obstructed_seconds < MIN_REPORTED_OBSTACLE_SECONDS:
+            return ""
+        timeout = format_duration(self._environment.parameters.max_loss_seconds / 2)
+        return (
+            f"no checkpoint can be taken: {self._obstacle}. The job stops if that lasts {timeout}"
+        )
 
     def advance_attempt(self) -> None:
         """Order the next phase of the attempt's cut, if the present one has ended."""
@@ -159,8 +171,11 @@ class CutProgress:
 
     def _back_off(self, attempt: Attempt, obstacle: str) -> None:
         now, parameters = self._environment.now, self._environment.parameters
+        was_reported, self._obstacle = bool(self.describe_obstacle()), obstacle
         if self._obstacle_count:
             self._obstructed_seconds += min(now - self._obstructed_at, MAX_COUNTED_TRY_SECONDS)
+        if not was_reported and (message := self.describe_obstacle()):
+            self._environment.report_problem(message)
         self._obstacle_count, self._obstructed_at = self._obstacle_count + 1, now
         self._checkpoints.restart_cut(attempt).enter_phase("backoff", now)
         if self._obstructed_seconds > (timeout_seconds := parameters.max_loss_seconds / 2):

@@ -58,9 +58,10 @@ class Hosts:
         return Counter(route.node_id for _, route in self.list_all_routes())
 
     def list_spares(self) -> list[Member]:
-        """Return the safe members that have no instance and are not suspected."""
+        """Return the safe members that have no instance and are not suspected, slow ones last."""
         counts, members = self.count_groups(), self._members.list_safe()
-        return [item for item in members if not (counts[item.node_id] or item.is_suspected)]
+        spares = (item for item in members if not (counts[item.node_id] or item.is_suspected))
+        return sorted(spares, key=lambda member: member.is_slow)
 
     def list_packing_hosts(self, counts: Counter[str]) -> list[Member]:
         """Return the safe members that run one group by `counts` and have memory for a second.

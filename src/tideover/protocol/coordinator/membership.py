@@ -43,6 +43,7 @@ class Member:
     Attributes:
         is_closed: Its connection has closed. It may reconnect until the failure timeout.
         is_suspected: It has been silent for so long that a spare prepares to replace it.
+        is_slow: Its CPUs are much slower than the other nodes'.
         is_refused: Its port has refused a probe.
         plan: The plan that the node has, or will have after the messages that were sent to it.
     """
@@ -60,6 +61,7 @@ class Member:
     is_closed: bool = False
     is_refused: bool = False
     is_suspected: bool = False
+    is_slow: bool = False
     sent_directive: Directive | None = None
     plan: Plan | None = None
     joined_at: float = field(init=False)
@@ -164,6 +166,10 @@ class Members:
     def mark_suspected(self, member: Member) -> None:
         """The member is silent. Its next report ends the suspicion."""
         member.is_suspected = True
+
+    def set_slow(self, member: Member, is_slow: bool) -> None:
+        """A slow member is the last choice for a group."""
+        member.is_slow = is_slow
 
     def mark_refused(self, member: Member) -> None:
         """The member's port has refused a probe."""

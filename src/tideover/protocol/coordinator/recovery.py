@@ -269,6 +269,7 @@ class Recovery:
     def _choose_hosts(self, group_count: int, counts: Counter[str]) -> list[Member]:
         """Return idle nodes; after the pack delay, busy ones too if that completes the job."""
         safe = [member for member in self._members.list_safe() if not member.is_suspected]
+        safe.sort(key=lambda member: member.is_slow)
         hosts = [member for member in safe if not counts[member.node_id]][:group_count]
         delay, since = self._environment.parameters.pack_delay_seconds, self.waiting_since
         if delay is not None and since is not None and self._environment.now - since >= delay:

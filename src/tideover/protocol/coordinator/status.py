@@ -7,6 +7,7 @@ from tideover.protocol.coordinator.adoption import Adoption
 from tideover.protocol.coordinator.capacity import CapacityWait
 from tideover.protocol.coordinator.checkpoint import Checkpoints
 from tideover.protocol.coordinator.costs import Costs
+from tideover.protocol.coordinator.cut_progress import CutProgress
 from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.coordinator.flush import Flush
 from tideover.protocol.coordinator.hosts import Hosts
@@ -16,6 +17,7 @@ from tideover.protocol.coordinator.loss_bound import LossBound
 from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.recovery import Recovery
+from tideover.protocol.coordinator.slow_nodes import SlowNodes
 from tideover.protocol.coordinator.takeovers import Takeovers
 from tideover.protocol.coordinator.termination import Termination
 from tideover.protocol.status import JobState, JobStatus, NodeStatus
@@ -41,6 +43,8 @@ class StatusView:
     _flush: Flush
     _termination: Termination
     _loss_bound: LossBound
+    _slow_nodes: SlowNodes
+    _cut_progress: CutProgress
 
     def create_status(self, now: float) -> JobStatus:
         """Return a snapshot of the job and its nodes."""
@@ -57,6 +61,7 @@ class StatusView:
             step=step,
             step_count=committed_step if newest and newest.is_final else step_count,
             has_declared_steps=has_declared_steps or self._map.get_stage() >= Stage.STEPS,
+            call_count=sum(item.call_count for item in self._map.list_samples() if item),
             committed_step=committed_step,
             store_step=stored.step if stored else 0,
             step_seconds=step_seconds,
@@ -129,6 +134,8 @@ class StatusView:
             return f"the store requests of {node_ids[0]}{others} keep failing"
         if member := next((item for item in members if item.state.refusals), None):
             return f"{member.node_id} lacks room: {member.state.refusals[0].message}"
+        if self._checkpoints.attempt and (obstacle := self._cut_progress.describe_obstacle()):
+            return obstacle
         if self._recovery.is_finishing or self._log.may_return():
             return ""
         newest = self._log.tail.newest_commit
@@ -179,6 +186,10 @@ class StatusView:
             is_draining=member.state.is_draining,
             is_in_store=bool(keys) and all(map(self._inventory.is_stored, keys)),
             state_bytes=sum(group_bytes.get(group, 0) for group in groups),
+            used_memory_bytes=member.measurements.used_memory_bytes,
+            free_memory_bytes=member.measurements.free_memory_bytes,
+            relative_speed=self._slow_nodes.relative_speeds.get(member.node_id),
+            is_slow=member.is_slow,
         )
 
     def _list_ranks(self, groups: list[int]) -> tuple[int, ...]:

@@ -28,6 +28,7 @@ class Takeover:
         base_id: The checkpoint from which the source logs and the shadow runs, while they should.
         is_speculative: The standby is needed only if the group's suspected node is lost. It stays
             in the phase "preparing", and its failure has no effect.
+        is_optional: The group's node is only slow, so the standby yields to any other move.
         preload_seconds: The duration of the preload, once that has ended.
         first_lag: The time and the value of the shadow's first reported lag.
     """
@@ -37,6 +38,7 @@ class Takeover:
     phase: TakeoverPhase = "preparing"
     base_id: str | None = None
     is_speculative: bool = False
+    is_optional: bool = False
     preload_seconds: float = 0.0
     first_lag: tuple[float, float] | None = None
     started_at: float = field(init=False)

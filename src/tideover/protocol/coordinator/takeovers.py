@@ -1,4 +1,4 @@
-"""Moves groups off departing and shared nodes while the job runs, or pauses it in time."""
+"""Moves groups off departing, shared and slow nodes while the job runs, or pauses it in time."""
 
 import itertools
 from dataclasses import dataclass, field
@@ -13,6 +13,7 @@ from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.precopy import Precopy
+from tideover.protocol.coordinator.slow_nodes import SlowNodes
 from tideover.protocol.coordinator.takeover import Takeover
 from tideover.protocol.messages import (
     CaptureSummary,
@@ -43,6 +44,7 @@ class Takeovers:
     _hosts: Hosts
     _checkpoints: Checkpoints
     _precopy: Precopy
+    _slow_nodes: SlowNodes
     by_group: dict[int, Takeover]
     paused_since: float | None = None
     _busy_target_ids: set[str] = field(default_factory=set)
@@ -201,6 +203,8 @@ class Takeovers:
     def update_takeovers(self) -> None:
         """Start and cancel takeovers, set their phases, and note whether the job is paused."""
         self._assign_standbys()
+        for group, host in self._slow_nodes.choose_moves(self.by_group).items():
+            self._start_standby(group, host, is_optional=True)
         for group, takeover in self.by_group.items():
             self._update_phase(group, takeover)
         is_paused = self._checkpoints.get_captured_hold() is not None and any(
@@ -217,9 +221,11 @@ class Takeovers:
         warned = [group for group, _ in self.list_warned_owners()]
         packed = self._list_packed_groups()
         moving = list(dict.fromkeys(warned + self._list_suspected_groups() + packed))
-        for group in set(self.by_group).difference(moving):
-            del self.by_group[group]
         waiting = [group for group in moving if group not in self.by_group]
+        for group in sorted(set(self.by_group).difference(moving)):
+            lacks_spares = bool(waiting) and len(self._hosts.list_spares()) < len(waiting)
+            if lacks_spares or not self.by_group[group].is_optional:
+                del self.by_group[group]
         if not waiting:
             return
         reusable = self._hosts.find_reusable_routes()
@@ -234,20 +240,20 @@ class Takeovers:
         for group, host in zip(waiting, hosts, strict=False):
             self._start_standby(group, host)
 
-    def _start_standby(self, group: int, host: Member) -> None:
+    def _start_standby(self, group: int, host: Member, *, is_optional: bool = False) -> None:
         owner = self._map.get_owner(group)
         if self._is_speculative(group):
             self._add_takeover(group, self._hosts.create_route(host))
         elif owner is not None:
-            self._add_takeover(group, self._hosts.create_route(host))
+            self._add_takeover(group, self._hosts.create_route(host), is_optional=is_optional)
             self._environment.output.append(
                 history.PhaseStarted(
                     phase="takeover", source_ids=(owner.node_id,), target_ids=(host.node_id,)
                 )
             )
 
-    def _add_takeover(self, group: int, target: Route) -> None:
-        self.by_group[group] = Takeover(target, self._environment.now)
+    def _add_takeover(self, group: int, target: Route, *, is_optional: bool = False) -> None:
+        self.by_group[group] = Takeover(target, self._environment.now, is_optional=is_optional)
 
     def _update_phase(self, group: int, takeover: Takeover) -> None:
         standby, owner = self._members.get_instance(takeover.target), self._map.get_owner(group)
