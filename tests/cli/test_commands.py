@@ -91,8 +91,8 @@ def test_status_table_lists_ranks_and_roles():
     lines = format_status("[job]", JobStatus(state="running", nodes=nodes)).splitlines()
     assert [" ".join(line.split()) for line in (lines[0], *lines[-2:])] == [
         "Job [job]",
-        "node-0 100 domain 0-2,6 2 kB node-1,store coordinator",
-        "node-1 101 domain spare - - receiving ranks 6, reclaimed in 1m 30s",
+        "node-0 100 domain 0-2,6 2 kB - - node-1,store coordinator",
+        "node-1 101 domain spare - - - - receiving ranks 6, reclaimed in 1m 30s",
     ]
 
 

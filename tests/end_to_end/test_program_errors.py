@@ -45,6 +45,11 @@ FAULTY_PROGRAMS = {
         "job.run(lambda state, step: None, state, 2); sys.exit(3 * rank)",
         ["rank 1", "exited with code 3"],
     ),
+    "deadlock beside an idle pool": (
+        "import multiprocessing; pool = multiprocessing.Pool(2); pool.map(abs, [1, 2]); "
+        "job.run(lambda state, step: step == 4 and comm.recv(source=1 - rank), state, 10)",
+        ["deadlock", "rank 0", "rank 1"],
+    ),
     "until differs between ranks": (
         "job.run(lambda state, step: state.update(total=step), state, "
         "until=lambda state: state['total'] > 3 + rank)",

@@ -130,3 +130,48 @@ def test_thread_that_computes_while_the_others_wait_is_no_deadlock(sandbox_job):
     assert job.launcher.wait() == 1
     assert job.launcher.stdout == "done\n"
     assert "deadlock: no rank can continue" in job.launcher.stderr
+
+
+def test_pool_that_works_while_the_rank_waits_is_no_deadlock(sandbox_job):
+    source = """
+        import multiprocessing
+        from gate import pass_gate
+        from mpi4py import MPI
+
+        pool = multiprocessing.get_context("fork").Pool(2)
+        pool.apply_async(pass_gate, callback=lambda _: MPI.COMM_WORLD.send("done", 0))
+        print(MPI.COMM_WORLD.recv(), flush=True)
+        MPI.COMM_WORLD.recv()
+    """
+    add_program(sandbox_job, source)
+    job = sandbox_job.job
+    sandbox_job.start(1, 1, "--failure-timeout", "5s", "--checkpoint-interval", "1s", "model.py")
+    sandbox_job.advance_to_gate(0)
+    job.wait_until(lambda: read_tail(job).newest_commit.cut_number > 12, "commits during the wait")
+    sandbox_job.gates.release()
+    assert job.launcher.wait() == 1
+    assert job.launcher.stdout == "done\n"
+    assert "deadlock: no rank can continue" in job.launcher.stderr
+
+
+def test_status_names_a_stopped_child_and_shows_calls_without_steps(sandbox_job):
+    source = """
+        import signal, subprocess, time
+        from gate import is_released
+        from mpi4py import MPI
+
+        child = subprocess.Popen(["sleep", "infinity"])
+        child.send_signal(signal.SIGSTOP)
+        while not is_released():
+            MPI.COMM_WORLD.sendrecv(0, 0)
+            time.sleep(0.05)
+        child.kill()
+    """
+    add_program(sandbox_job, source)
+    sandbox_job.start(1, 1, "--checkpoint-interval", "1s", "model.py")
+    status = sandbox_job.job.wait_for_status(
+        lambda status: "stopped by a signal" in status.message and status.call_count > 1
+    )
+    assert status.message.startswith("no checkpoint can be taken: process ")
+    sandbox_job.finish()
+    assert "no checkpoint can be taken" in sandbox_job.job.launcher.stderr

@@ -112,6 +112,18 @@ def parse_command(text: str) -> str:
     return text
 
 
+def parse_shell_command(text: str) -> str:
+    """Return `text` if the shell can parse it. A syntax error must not wait for the job's end."""
+    import subprocess
+
+    if not text.strip() or text != text.encode(errors="replace").decode():
+        raise ConfigurationError(f"expected a shell command in valid UTF-8, not {text!r}")
+    result = subprocess.run(["/bin/sh", "-n", "-c", "--", text], capture_output=True, check=False)
+    if result.returncode:
+        raise ConfigurationError(result.stderr.decode(errors="replace").strip())
+    return text
+
+
 def parse_check(text: str) -> Check:
     """Return the check that `--ignore-check` names."""
     if text in REMOVED_CHECKS:
@@ -418,6 +430,21 @@ class JobOptions:
     working_directory: Annotated[
         str | None,
         typer.Option("-wdir", "--wdir", metavar="PATH", help="Where the first program starts."),
+    ] = None
+    pre_command: Annotated[
+        str | None,
+        create_option(
+            "COMMAND",
+            parse_shell_command,
+            "A serial shell command that runs once before the program, in the run directory.",
+            "--pre",
+        ),
+    ] = None
+    post_command: Annotated[
+        str | None,
+        create_option(
+            "COMMAND", parse_shell_command, "Like --pre, after all ranks have exited.", "--post"
+        ),
     ] = None
     may_reset_connections: Annotated[
         bool,

@@ -64,6 +64,8 @@ def create_program(options: JobOptions) -> Program:
             FurtherCommand(item, text.rank_count)
             for item, text in zip(commands, further, strict=True)
         ),
+        pre_command=options.pre_command or "",
+        post_command=options.post_command or "",
         launch_directory=os.getcwd(),
         job_directories=job_directories,
         secret_paths=_list_secret_paths(options.token_file),

@@ -5,7 +5,8 @@ import msgspec
 OUTPUT_DIRECTORY = "/tideover/output"
 # Shared by all groups and never published. An initial commit has the data to import in it.
 IMPORT_DIRECTORY = "/tideover/import"
-OUTPUT_DIRECTORY = "/tideover/output"
+# Likewise. It has the files that order the commands of `--pre` and `--post`, if the job has any.
+PHASE_DIRECTORY = "/tideover/phases"
 # A migrated model's rank has its working directory `RANK` below this. All merge into `output/`.
 RANKS_DIRECTORY = f"{IMPORT_DIRECTORY}/ranks"
 

@@ -6,8 +6,7 @@ from collections.abc import Callable
 
 from tideover.mpi.service import MpiService
 from tideover.supervisor import messages
-from tideover.support import procfs
-from tideover.support.call_numbers import Call
+from tideover.supervisor.idle_threads import ThreadState, list_thread_states
 
 THREAD_CHECK_SECONDS = 0.5
 
@@ -19,9 +18,16 @@ class BlockedCalls:
         due_time: When `update` next examines such threads.
     """
 
-    def __init__(self, mpi: MpiService, send: Callable[[messages.Event], None]) -> None:
+    def __init__(
+        self,
+        mpi: MpiService,
+        list_pids: Callable[[], list[int]],
+        send: Callable[[messages.Event], None],
+    ) -> None:
+        """`list_pids` returns all processes of the group's ranks."""
         self.due_time = math.inf
-        self._mpi, self._send = mpi, send
+        self._mpi, self._list_pids, self._send = mpi, list_pids, send
+        self._idle_states: dict[int, list[ThreadState]] = {}  # By rank, at its last check.
         self._descriptions: dict[int, str] = {}
         self._reported_ranks: set[int] = set()
 
@@ -35,6 +41,8 @@ class BlockedCalls:
 
     def update(self, *, is_frozen: bool) -> None:
         """Report the changes."""
+        if is_frozen:  # The stop wakes every thread.
+            self._idle_states.clear()
         if time.monotonic() < self.due_time:
             return
         self.due_time = math.inf
@@ -45,21 +53,29 @@ class BlockedCalls:
             if threads is None:
                 self._report(rank, description)
             elif not is_frozen:
-                pid, polling_count = threads
-                is_blocked = _count_active_threads(pid) <= polling_count
+                is_blocked = self._are_threads_idle(rank, *threads)
                 self._report(rank, description if is_blocked else None)
+
+    def _are_threads_idle(self, rank: int, pid: int, polling_count: int) -> bool:
+        """A thread that waits for a process, as a pool's does, is idle if all helpers are.
+
+        The threads are not read at one instant, so none of those may have run since the last check.
+        """
+        previous_states = self._idle_states.pop(rank, None)
+        try:
+            states = list_thread_states([pid])
+            if sum(state.activity == "active" for state in states) > polling_count:
+                return False
+            if not (states := [state for state in states if state.activity == "process"]):
+                return True
+            states += list_thread_states(sorted({*self._list_pids()} - {*self._mpi.list_pids()}))
+        except OSError:
+            return False
+        self._idle_states[rank] = states
+        was_idle = states == previous_states if previous_states else rank in self._reported_ranks
+        return was_idle and all(state.activity != "active" for state in states)
 
     def _report(self, rank: int, description: str | None) -> None:
         if (description is not None) != (rank in self._reported_ranks):
             self._reported_ranks ^= {rank}
             self._send(messages.Blocked(rank, description))
-
-
-def _count_active_threads(pid: int) -> int:
-    """Return how many do not wait for a futex without a timeout. See proc_pid_syscall(5)."""
-    try:
-        paths = [f"/proc/{pid}/task/{tid}/syscall" for tid in procfs.list_threads(pid)]
-        calls = [procfs.read_file(path).split() for path in paths]
-    except OSError:  # A thread has just ended.
-        return 1 << 30
-    return sum(call[:1] + call[4:5] != [b"%d" % Call.FUTEX, b"0x0"] for call in calls)

@@ -27,6 +27,8 @@ class GroupSettings(msgspec.Struct, frozen=True, kw_only=True):
 
     Attributes:
         commands: That of each rank of the group. The last group may have fewer than `group_size`.
+        pre_command: A shell command that rank 0 runs before any rank starts, or empty.
+        post_command: Likewise, after all have exited.
         environment: The variables of every rank, without credentials.
         stdin_path: The standard input of rank 0, or None for that of `SupplyStdin`.
         may_bind: Each rank has one busy thread, and this machine has a CPU for it.
@@ -46,6 +48,8 @@ class GroupSettings(msgspec.Struct, frozen=True, kw_only=True):
     mount_directory: str
     limit_offset: int
     step_offsets: tuple[int, ...]
+    pre_command: str = ""
+    post_command: str = ""
     files: FileServerSettings
     may_bind: bool = False
     reduction_order: ReductionOrder = "mpich"

@@ -17,6 +17,7 @@ from tideover.sandbox.sandbox import Sandbox
 from tideover.sandbox.settings import RUNTIME_DIRECTORY
 from tideover.supervisor import messages
 from tideover.supervisor.binding import CoreBinding
+from tideover.supervisor.phases import wrap_command
 from tideover.supervisor.pieces import GroupReader, GroupState, GroupWriter
 from tideover.supervisor.stdin import StdinPipe
 from tideover.supervisor.streams import RankStreams
@@ -95,13 +96,15 @@ class RankTrees:
         self._mpi.install_client(settings.commands[0].words, Path(RUNTIME_DIRECTORY))
         for index, streams in enumerate(self.streams):
             rank, command = settings.first_rank + index, settings.commands[index]
-            environment = settings.environment | command.variables | self._mpi.get_environment(rank)
-            environment |= _create_launcher_variables(settings, index)
+            variables = self._mpi.get_environment(rank) | _create_launcher_variables(
+                settings, index
+            )
+            environment = settings.environment | command.variables | variables
             environment[OUTPUT_DIRECTORY_VARIABLE] = settings.files.output_directory
             path = settings.stdin_path if rank == 0 else os.devnull
             stdin = os.open(path, os.O_RDONLY) if path else os.dup(self.stdin.read_descriptor)
             self.root_pids[index] = self._sandbox.start_process(
-                command.words,
+                wrap_command(settings, rank, command.words, variables),
                 environment,
                 command.working_directory,
                 (stdin, streams.stdout.write_descriptor, streams.stderr.write_descriptor),

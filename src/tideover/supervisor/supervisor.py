@@ -21,7 +21,7 @@ from tideover.mpi.settings import MpiSettings
 from tideover.protocol.steps import Stage, get_stage, get_step
 from tideover.sandbox.sandbox import Sandbox
 from tideover.sandbox.settings import FAILURE_PATH
-from tideover.supervisor import messages
+from tideover.supervisor import messages, phases
 from tideover.supervisor.blocked_calls import BlockedCalls
 from tideover.supervisor.cut import GroupCut
 from tideover.supervisor.link_pause import LinkPause
@@ -65,7 +65,7 @@ class Supervisor:
         self._mpi = MpiService(mpi_settings, self, arenas)
         self._trees = RankTrees(settings, state, sandbox, self._mpi, self._words, self._send)
         self._cut = GroupCut(settings, self._trees, self._mpi, self._words, self._send)
-        self._blocked_calls = BlockedCalls(self._mpi, self._send)
+        self._blocked_calls = BlockedCalls(self._mpi, self._tracer.list_pids, self._send)
         self._shadow = GroupShadow(sandbox, self._trees, self._mpi, self._send)
         self._link_pause = LinkPause(self._trees, self._mpi, self._send)
         self._reported_ranks: set[int] = set()
@@ -203,6 +203,7 @@ class Supervisor:
     def _check_exit(self, rank: int, exit_code: int) -> None:
         """A signal may be the node's fault, so it counts as a crash, which is tried again."""
         self._mpi.handle_events()  # An abort has the better message.
+        self._check_commands()
         with contextlib.suppress(FileNotFoundError):
             text = Path(FAILURE_PATH.format(rank=rank)).read_text(errors="replace")
             raise self._create_failure("error", rank, text)
@@ -214,6 +215,10 @@ class Supervisor:
         if rank in self._mpi.get_status().unfinalized_ranks:
             raise self._create_failure("error", rank, "the program exited without MPI_Finalize")
 
+    def _check_commands(self) -> None:
+        if text := phases.describe_failure(self._settings, has_ended=self._trees.has_ended):
+            raise RankFailedError("error", text + self._quote_last_error(0))
+
     def _report_exits(self) -> None:
         """The group's last rank counts as running until no process is left."""
         trees, first_rank = self._trees, self._settings.first_rank
@@ -223,6 +228,7 @@ class Supervisor:
         new_ranks = sorted(ranks - self._reported_ranks)
         if new_ranks and len(ranks) == len(trees.root_pids):
             if trees.has_ended:
+                self._check_commands()
                 for streams in trees.streams:
                     streams.end_line()
             else:

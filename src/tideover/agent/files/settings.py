@@ -3,7 +3,12 @@
 import os
 
 from tideover.agent.settings import NodeSettings
-from tideover.filesystem.settings import IMPORT_DIRECTORY, OUTPUT_DIRECTORY, FileServerSettings
+from tideover.filesystem.settings import (
+    IMPORT_DIRECTORY,
+    OUTPUT_DIRECTORY,
+    PHASE_DIRECTORY,
+    FileServerSettings,
+)
 from tideover.sandbox.settings import list_read_only_directories
 
 # The rest is for the piece cache, and for the server of a standby.
@@ -32,7 +37,7 @@ def create_server_settings(settings: NodeSettings, job_id: str, group: int) -> F
         group_count=settings.parameters.group_count,
         shared_directories=(program.launch_directory, *program.job_directories),
         output_directory=OUTPUT_DIRECTORY,
-        unpublished_directories=(IMPORT_DIRECTORY,),
+        unpublished_directories=(IMPORT_DIRECTORY, PHASE_DIRECTORY),
         work_directory=os.path.realpath(settings.work_directory),
         private_directories=tuple(sorted(temporary_directories | cache_directories)),
         cache_directories=tuple(sorted(cache_directories)),

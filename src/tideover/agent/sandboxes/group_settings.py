@@ -24,6 +24,8 @@ def create_group_settings(
         group_size=parameters.group_size,
         rank_count=parameters.rank_count,
         commands=tuple(program.select_command(rank, parameters.rank_count) for rank in ranks),
+        pre_command=program.pre_command,
+        post_command=program.post_command,
         environment=create_rank_environment(os.environ, program.passed_variables),
         stdin_path=None if context.settings.has_piped_stdin else program.stdin_path or os.devnull,
         may_reset_connections=program.may_reset_connections,

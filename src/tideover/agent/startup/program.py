@@ -38,6 +38,8 @@ class Program(msgspec.Struct, frozen=True, kw_only=True):
         target: The absolute path of an executable.
         working_directory: Where `target` starts, or empty for `launch_directory`.
         further_commands: The last ranks run these, in order.
+        pre_command: A shell command that runs once before the ranks' programs, or empty.
+        post_command: Likewise, after them.
         job_directories: Directories besides `launch_directory` in which the ranks may write.
         secret_paths: The token and key files, which are hidden from the ranks.
         passed_variables: Variables that reach the ranks although they hold a credential.
@@ -57,6 +59,8 @@ class Program(msgspec.Struct, frozen=True, kw_only=True):
     stdin_path: str | None = os.devnull
     working_directory: str = ""
     further_commands: tuple[FurtherCommand, ...] = ()
+    pre_command: str = ""
+    post_command: str = ""
 
     def list_commands(self) -> list[RankCommand]:
         """Return the command of `target`, and then the further ones."""
@@ -109,6 +113,8 @@ def compute_identity(
         identity |= {key + suffix: value for key, value in items}
     for item in program.further_commands:
         identity[f"-n of command {item.command.index + 1}"] = str(item.rank_count)
+    phases = {"--pre": program.pre_command, "--post": program.post_command}
+    identity |= {option: text for option, text in phases.items() if text}
     inputs = [
         item for item in iterate_inputs(input_files) if os.path.realpath(item[1]) not in log_paths
     ]

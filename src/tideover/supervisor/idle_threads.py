@@ -1,0 +1,75 @@
+"""Finds the threads that only another thread of the sandbox can wake. See proc_pid_syscall(5)."""
+
+import contextlib
+import os
+import struct
+from collections.abc import Iterable
+from typing import Literal, NamedTuple
+
+from tideover.support import procfs
+from tideover.support.libc import Call, read_memory
+
+_POLL_ENTRY = struct.Struct("i4x")  # struct pollfd
+_MAX_POLL_ENTRY_COUNT = 4096
+
+Activity = Literal["active", "futex", "process"]
+
+
+class ThreadState(NamedTuple):
+    """What a thread waits for without a timeout: a futex, or the pipe or the exit of a process.
+
+    Attributes:
+        switch_count: How often it has left a CPU, if it waits for a process.
+    """
+
+    tid: int
+    activity: Activity
+    switch_count: int = 0
+
+
+def list_thread_states(pids: Iterable[int]) -> list[ThreadState]:
+    """Raise `OSError` if a thread or a descriptor has just gone."""
+    states = []
+    for pid in pids:
+        for tid in procfs.list_threads(pid):
+            activity, switch_count = _read_activity(pid, tid), 0
+            if activity == "process":
+                switch_count = int(procfs.read_status(tid)["voluntary_ctxt_switches"])
+            states.append(ThreadState(tid, activity, switch_count))
+    return states
+
+
+def _read_activity(pid: int, tid: int) -> Activity:
+    words = procfs.read_file(f"/proc/{pid}/task/{tid}/syscall").split()
+    if len(words) < 7:  # It runs, or is blocked outside a system call.
+        return "active"
+    number, *arguments = (int(word, 0) for word in words[:7])
+    if number == Call.FUTEX:
+        return "active" if arguments[3] else "futex"
+    if number in (Call.WAIT4, Call.WAITID):
+        return "process"
+    descriptors = _list_awaited_descriptors(pid, number, arguments)
+    links = {os.readlink(f"/proc/{pid}/fd/{descriptor}") for descriptor in descriptors}
+    are_pipes = bool(links) and all(link.startswith("pipe:") for link in links)
+    return "process" if are_pipes and links.isdisjoint(_list_own_files()) else "active"
+
+
+def _list_awaited_descriptors(pid: int, number: int, arguments: list[int]) -> list[int]:
+    """A `poll` continues as `restart_syscall` after a stop, with the same arguments."""
+    if number == Call.READ:
+        return [arguments[0] & 0xFFFFFFFF]
+    is_poll = number in (Call.POLL, Call.RESTART_SYSCALL) and arguments[2] & 1 << 31
+    is_ppoll = number == Call.PPOLL and not arguments[2]
+    if (is_poll or is_ppoll) and 0 < arguments[1] <= _MAX_POLL_ENTRY_COUNT:
+        data = read_memory(pid, arguments[0], arguments[1] * _POLL_ENTRY.size)
+        return [descriptor for (descriptor,) in _POLL_ENTRY.iter_unpack(data) if descriptor >= 0]
+    return []
+
+
+def _list_own_files() -> list[str]:
+    """The supervisor has an end of each pipe that leaves the sandbox, such as standard input."""
+    links = []
+    for descriptor in procfs.list_descriptors("self"):
+        with contextlib.suppress(FileNotFoundError):  # That of the listing.
+            links.append(os.readlink(f"/proc/self/fd/{descriptor}"))
+    return links

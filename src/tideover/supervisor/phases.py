@@ -1,0 +1,90 @@
+"""Runs the commands of `--pre` and `--post` in rank 0. See journal/pre-and-post-processing.md.
+
+Each rank is a shell around its program, and the shells synchronize through empty files in a shared
+directory. So a checkpoint has the phase like any other state of a program.
+"""
+
+import shlex
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+from tideover.filesystem.settings import PHASE_DIRECTORY
+from tideover.sandbox.settings import RUNTIME_DIRECTORY
+from tideover.supervisor.messages import GroupSettings
+from tideover.support.exits import describe_exit
+
+SHELL = "/bin/sh"
+# Exists from the start of a command until its success, with its option and then its exit status.
+_RESULT_PATH = Path(RUNTIME_DIRECTORY, "phase")
+# A variable of the shell may be one of the program's too, so each has a prefix.
+_FUNCTIONS = """
+wait_for_file() {{
+  tideover_count=0
+  until [ -e "$1" ]; do
+    if [ $((tideover_count += 1)) -le 20 ]; then command -p sleep 0.1; else command -p sleep 1; fi
+  done
+}}
+run_command() {{
+  (unset {variables}; cd {directory} && exec {shell} -c -- "$2") </dev/null
+  set -- "$1" $?
+  [ $2 = 0 ] || {{ echo "$1 $2" >{result}; exit 1; }}
+  command -p rm {result}
+}}
+"""
+# The signal of a crash is passed on, so that the job tries again as it does without the shell.
+_PROGRAM = """
+"$@" || {
+  set -- $?
+  case $1 in 132|134|135|136|137|139) ulimit -c 0; kill -$(($1 - 128)) $$; esac
+  exit $1
+}
+"""
+
+
+def wrap_command(
+    settings: GroupSettings, rank: int, words: Sequence[str], rank_variables: Iterable[str]
+) -> Sequence[str]:
+    """Return what `rank` runs. The commands are serial, so they lack the `rank_variables`."""
+    pre_command, post_command = settings.pre_command, settings.post_command
+    if not (pre_command or post_command):
+        return words
+    lines = [
+        _FUNCTIONS.format(
+            variables=" ".join(rank_variables),
+            directory=shlex.quote(settings.files.shared_directories[0]),
+            shell=SHELL,
+            result=_RESULT_PATH,
+        )
+    ]
+    if pre_command and rank:
+        lines.append(f"wait_for_file {PHASE_DIRECTORY}/ready")
+    elif pre_command:
+        lines.append(f"echo --pre >{_RESULT_PATH}; run_command --pre {shlex.quote(pre_command)}")
+        lines.append(f": >{PHASE_DIRECTORY}/ready")
+    if not post_command:
+        lines.append('exec "$@"')
+    elif rank:
+        lines += [_PROGRAM, f": >{PHASE_DIRECTORY}/{rank}"]
+    else:  # In the background, since the supervisor checks a rank when its first process exits.
+        loop = (
+            f"while [ $((tideover_rank += 1)) -lt {settings.rank_count} ]; "
+            f"do wait_for_file {PHASE_DIRECTORY}/$tideover_rank; done"
+        )
+        lines += [_PROGRAM, f"echo --post >{_RESULT_PATH}"]
+        lines.append(f"(tideover_rank=0; {loop}; run_command --post {shlex.quote(post_command)}) &")
+    return [SHELL, "-c", "\n".join(lines), "tideover", *words]
+
+
+def describe_failure(settings: GroupSettings, *, has_ended: bool) -> str | None:
+    """Return how a command has failed, if one has. `has_ended` says that no process is left."""
+    if settings.group or not (settings.pre_command or settings.post_command):
+        return None
+    try:
+        words = _RESULT_PATH.read_text().split()
+    except FileNotFoundError:
+        return None
+    if len(words) < (1 if has_ended else 2):
+        return None
+    command = settings.pre_command if words[0] == "--pre" else settings.post_command
+    ending = describe_exit(int(words[1])) if words[1:] else "was killed"
+    return f"the {words[0]} command {command!r} {ending}"
