@@ -4,7 +4,6 @@ import asyncio
 import os
 import pickle
 import stat
-import time
 import types
 from pathlib import Path
 
@@ -114,7 +113,7 @@ class MemoryStorage:
     """Executes the harness's commands from `commands`, and sends its requests on `events`."""
 
     def __init__(self, settings, fuse_descriptors, commands, events, snapshot):
-        self._commands, self._events, self._segments = commands, events, []
+        self._commands, self._events = commands, events
         segments, blocks = snapshot or (None, {})
         self.contents, self.host = (
             MemoryContents(blocks),
@@ -154,11 +153,6 @@ class MemoryStorage:
                 return
             elif name == "fail_writes":
                 result, self.contents.write_error = None, OSError(*arguments, "injected")
-            elif name == "measure_save":
-                start, previous = time.process_time(), self._segments
-                self._segments = self._file_system.save_metadata([])
-                seconds = time.process_time() - start
-                result = seconds, sum(map(len, set(self._segments) - set(previous)))
             elif name == "count_bytes":
                 blocks = self.contents.blocks.items()
                 result = {inode: sum(map(len, parts.values())) for inode, parts in blocks}

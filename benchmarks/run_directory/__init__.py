@@ -1,0 +1,1 @@
+"""Measures the run directory beside a plain directory."""
