@@ -1,8 +1,11 @@
 """Writes what MPI-IO puts into files, reads from them and answers."""
 
 import array
+import hashlib
+import itertools
 import os
 from pathlib import Path
+from random import Random
 
 from mpi4py import MPI
 from results import IS_OPEN_MPI, write_outcome, write_result
@@ -40,6 +43,33 @@ def transfer_through_views():
     write_result(file.amode, file.atomicity, file.group_rank, file.Get_type_extent(columns))
     file.Close()
     write_result(bool(file))
+
+
+def write_small_ranges():
+    """Collective writes that are aggregated. Their gaps must keep the file's earlier bytes."""
+    file, generator = MPI.File.Open(world, "rows", MPI.MODE_CREATE | MPI.MODE_RDWR), Random(1)
+    file.Set_size(71 << 20)  # ROMIO fills a gap beyond the end with arbitrary bytes.
+    for index, span in enumerate((5000, 20 << 20, 70 << 20, 5000)):
+        borders = {*generator.sample(range(span), 400), *range(0, span, 30_000 + span // 2000)}
+        ranges = [
+            (start, end - start)
+            for start, end in itertools.pairwise(sorted(borders))
+            if generator.randrange(size + 1) == rank != index - 1
+        ]
+        offsets, sizes = zip(*ranges or [(0, 1)], strict=True)
+        filetype = MPI.BYTE.Create_hindexed(sizes, offsets).Commit()
+        file.Set_view(generator.randrange(1000) + (index == 3) * (16 << 20), MPI.BYTE, filetype)
+        byte_count = sum(sizes) * bool(ranges)
+        data = Random(rank + index * size).randbytes(2 * byte_count)
+        datatype = MPI.BYTE.Create_resized(0, 2 if span == 5000 else 1).Commit()
+        file.Write_all([data, byte_count, datatype], status)
+        file.Sync()
+        world.Barrier()
+        digest = hashlib.sha256(Path("rows").read_bytes()).hexdigest()
+        write_result(status.Get_count(), file.Get_position(), digest)
+    file.Close()
+    if not rank:
+        os.unlink("rows")
 
 
 def transfer_bytes():
@@ -130,6 +160,7 @@ def write_errors():
 
 
 transfer_through_views()
+write_small_ranges()
 transfer_bytes()
 if not IS_OPEN_MPI:  # Both of its components hang or crash in these.
     transfer_without_blocking()

@@ -2,6 +2,7 @@
    so its image saves them. */
 #include <errno.h>
 #include <fcntl.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -30,6 +31,11 @@ static int64_t transfer_items(int is_write, int descriptor, char *buffer, int64_
     return result;
 }
 
+/* `ranges` has pairs of an offset in `source` and a size. */
+static void gather_ranges(char *target, const char *source, const int64_t *ranges, int64_t range_count) {
+    for (; range_count--; target += ranges[1], ranges += 2) memcpy(target, source + ranges[0], ranges[1]);
+}
+
 /* `file` is a path, a descriptor, an address or a size. `result` gets the negated errno after a failure. */
 static int run_system_operation(int64_t *result, int64_t operation, int64_t file, int64_t value, int64_t count, int64_t datatype, const int64_t *ranges, int64_t range_count) {
     switch (operation) {
@@ -44,6 +50,7 @@ static int run_system_operation(int64_t *result, int64_t operation, int64_t file
     case SYSTEM_MAP: *result = (int64_t)mmap(NULL, value, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0); break;
     case SYSTEM_UNMAP: *result = munmap((void *)file, value); break;
     case SYSTEM_START_PROGRESS: *result = -!!(errno = tideover_start_progress()); break;
+    case SYSTEM_GATHER: gather_ranges((char *)file, (char *)value, ranges, range_count), *result = 0; break;
     default: *result = transfer_items(operation == SYSTEM_WRITE, file, (char *)value, count, datatype, ranges, range_count);
     }
     if (*result < 0) *result = -errno;

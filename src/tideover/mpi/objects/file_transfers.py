@@ -1,8 +1,9 @@
-"""The reads and writes of MPI-IO. Each rank transfers exactly its own bytes, within the call.
+"""The reads and writes of MPI-IO. Exactly the bytes of the views are transferred, within the call.
 
 So a nonblocking routine returns a complete request, and a split one ends in its first call.
 """
 
+import functools
 import re
 from typing import Any
 
@@ -11,6 +12,7 @@ from tideover.mpi.data_plane.constants import STATUS_IGNORE
 from tideover.mpi.interface.abi import ErrorClass, SystemOperation
 from tideover.mpi.interface.routines import FILE_TRANSFERS
 from tideover.mpi.objects import file_pointers
+from tideover.mpi.objects.collective_writes import Items, write_aggregated
 from tideover.mpi.objects.context import Context, check_argument, pack_integers, register_handler
 from tideover.mpi.objects.file_views import list_ranges
 from tideover.mpi.objects.files import check_access, check_random_access
@@ -29,14 +31,17 @@ from tideover.mpi.objects.type_maps import describe_map
 _NAME = re.compile(r"File_(i?)(read|write)(_at|_shared|_ordered|)(_all|)(_begin|)(?:_c)?")
 
 
-def _create_transfer(
-    context: Context, file: File, position: int, address: int, count: int, datatype: Datatype
-) -> Callback:
-    layout, items = describe_map(datatype.type_map), (address, count, datatype.handle)
-    byte_count = count * datatype.type_map.size
+def _describe_items(address: int, count: int, datatype: Datatype) -> Items:
+    layout, byte_count = describe_map(datatype.type_map), count * datatype.type_map.size
     is_one_run = len(layout.runs) == 1 and not layout.axes
     if is_one_run and byte_count in (layout.runs[0][1], count * layout.extent):
-        items = address + layout.runs[0][0], 0, 0  # It needs no packing.
+        return Items(address + layout.runs[0][0], 0, 0)
+    return Items(address, count, datatype.handle)
+
+
+def _create_transfer(
+    context: Context, file: File, position: int, byte_count: int, items: Items
+) -> Callback:
     ranges = list_ranges(file.view, position, byte_count)
     operation = SystemOperation.WRITE if "write" in context.call.name else SystemOperation.READ
     arguments = file.descriptor, *items, DATA, len(ranges) // 2
@@ -71,14 +76,18 @@ def transfer_data(context: Context, file: File, *inputs: Any) -> Steps[int | Non
         )
     else:
         check_random_access(file)
-    result = 0
-    if byte_count and file.view.filetype.size:
+    byte_count, result = byte_count if file.view.filetype.size else 0, None
+    get_items = functools.partial(_describe_items, address, count, datatype)
+    if direction == "write" and is_collective and not is_nonblocking and not file.is_atomic:
+        result = yield from write_aggregated(context, file, position, byte_count, get_items)
+    if result is None and byte_count:
         yield from file_pointers.lock_file(file)
         (result,) = yield (
-            lambda: _create_transfer(context, file, position, address, count, datatype),
+            lambda: _create_transfer(context, file, position, byte_count, get_items()),
             1,
         )
         yield from file_pointers.unlock_file(file)
+    result = result or 0
     if (is_collective or pointer == "_ordered") and not is_nonblocking:
         # Programs expect it to be ordered like ROMIO's exchange.
         result = (yield from agree_on_error(file.communicator, result)) or result
