@@ -25,12 +25,13 @@ async def wait_for_uploads(job):
 
 
 def measure_cache_files(job):
-    sizes = []
+    sizes = {}  # By inode, since the agent has a descriptor of its own during an upload.
     for name in os.listdir("/proc/self/fd"):
         with contextlib.suppress(FileNotFoundError):  # Another thread has closed it.
             if os.readlink(path := f"/proc/self/fd/{name}").startswith(str(job.directory / "work")):
-                sizes.append(os.stat(path).st_size)
-    return sum(sizes)
+                status = os.stat(path)
+                sizes[status.st_ino] = status.st_size
+    return sum(sizes.values())
 
 
 @pytest.mark.parametrize(("seed", "disk_bytes"), [(0, None), (1, 3 * MIB), (2, 0)])
@@ -187,13 +188,21 @@ async def test_disk_that_loses_a_chunk_never_gives_a_short_read(job, is_stored):
     group = await job.start()
     job.observed_store.is_reachable = is_stored
     await group.contents.write(1, 0, b"bytes")
-    await (wait_for_uploads(job) if is_stored else job.take_checkpoint())
+    if is_stored:
+        await wait_for_uploads(job)
+    else:
+        group.contents.save()
     os.ftruncate(group.link._pool._disk.find(compute_digest(b"bytes")).file.descriptor, 0)
     if is_stored:
         assert await group.contents.read(1, 0, 5) == b"bytes"
     else:
         with pytest.raises(CorruptDataError, match="read 0 bytes"):
             await group.contents.read(1, 0, 5)
+        # The agent finds it too. That ends the server, and does not stop the job.
+        with pytest.raises(CorruptDataError, match="read 0 bytes"):
+            await group.task
+        job.groups.pop().service.close()
+        assert not job.failures
 
 
 async def test_piece_of_another_checkpoint_is_refused(job):

@@ -114,15 +114,15 @@ class AgentLink:
     def _report_problem(self, message: str) -> None:
         self._send(messages.Problem(_escape_surrogates(message)))
 
-    def _send(self, message: messages.ToAgent) -> None:
+    def _send(self, message: messages.ToAgent, *descriptors: int) -> None:
         assert self._channel is not None
-        self._channel.send(message)
+        self._channel.send(message, descriptors)
 
-    async def _call_agent(self, request: messages.StoreRequest) -> bytes:
+    async def _call_agent(self, request: messages.StoreRequest, *descriptors: int) -> bytes:
         call_id = next(self._call_ids)
         future: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()
         self._calls[call_id] = future
-        self._send(messages.Call(call_id, request))
+        self._send(messages.Call(call_id, request), *descriptors)
         return await future
 
     def _handle_message(self, message: messages.ToServer) -> None:

@@ -142,6 +142,17 @@ class StoreChunk(Message, frozen=True):
     data: bytes
 
 
+class StoreCachedChunk(Message, frozen=True):
+    """As `StoreChunk`, with the descriptor of a file that has the chunk at `offset`.
+
+    The reply is an error message if the file's bytes are not those of `digest`.
+    """
+
+    digest: bytes
+    offset: int
+    size: int
+
+
 class FetchChunk(Message, frozen=True):
     """The reply is the verified chunk."""
 
@@ -189,6 +200,7 @@ class GetInboxEntry(Message, frozen=True):
 
 StoreRequest = (
     StoreChunk
+    | StoreCachedChunk
     | FetchChunk
     | StartInputs
     | HashInputs

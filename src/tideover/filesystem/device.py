@@ -31,12 +31,13 @@ _OPCODES_WITHOUT_REPLY = (Opcode.FORGET, Opcode.BATCH_FORGET)
 
 @dataclasses.dataclass(slots=True)
 class Request:
-    """`pid` is the calling thread's id in the PID namespace of the mount."""
+    """`pid` is the calling thread's id in the PID namespace of the mount. A WRITE has `data`."""
 
     inode: int
     node_id: int
     pid: int
     body: bytes
+    data: bytes
     interrupted: asyncio.Event | None = None  # Only a wait for a lock can be interrupted.
 
 
@@ -183,8 +184,9 @@ class FuseDevice:
 
     def _dispatch(self, size: int, *, may_start_eagerly: bool) -> None:
         opcode, unique, node_id, pid = fuse.IN_HEADER.unpack_from(self._buffer)
-        body = bytes(self._buffer[fuse.IN_HEADER.size : size])
-        request = Request(self._node_ids.get_inode(node_id), node_id, pid, body)
+        end = fuse.IN_HEADER.size + fuse.TRANSFER_IN.size if opcode == _WRITE else size
+        body, data = bytes(self._buffer[fuse.IN_HEADER.size : end]), bytes(self._buffer[end:size])
+        request = Request(self._node_ids.get_inode(node_id), node_id, pid, body, data)
         if self._answer_early is None:
             self._handle_request(opcode, unique, request, may_start_eagerly=may_start_eagerly)
         elif (reply := self._answer_early(opcode, request)) is not None:

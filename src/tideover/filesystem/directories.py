@@ -4,6 +4,9 @@ The entries of one directory on one group are a *shard*. They override the host'
 its shard, a group needs a *lease* from the directory's home. It keeps the lease until the home
 collects it, for the directory's times, a new mode or its removal. So a burst of creations costs the
 home one call for each group, and a `stat` of an unchanged directory costs one call.
+
+Every path below a directory passes through its entry, and every rank may open one input. So a group
+keeps a copy of such entries, which the owner revokes when it locks the entry for a change.
 """
 
 import errno
@@ -19,6 +22,7 @@ from tideover.filesystem.inodes import Inodes
 from tideover.filesystem.manifest import open_entry_table
 from tideover.filesystem.peers import remote, repeatable
 from tideover.filesystem.records import (
+    HOST_BIT,
     Entry,
     Name,
     compute_host_inode,
@@ -47,6 +51,10 @@ class Shards(msgspec.Struct, array_like=True):
     is_removed: bool = False
 
 
+def _is_copied(entry: Entry) -> bool:
+    return entry.file_type == stat.S_IFDIR or bool(entry.inode & HOST_BIT)
+
+
 class Directories:
     def __init__(self, context: ServerContext, inodes: Inodes) -> None:
         self._context, self._inodes, self._call = context, inodes, context.peers.call
@@ -57,6 +65,9 @@ class Directories:
         self._names: dict[int, set[bytes]] = {}
         for directory, name in self._entries:
             self._names.setdefault(directory, set()).add(name)
+        self._readers: Table[Name, set[int]] = tables.open_table("entry_readers", Name, set[int])
+        self._entry_copies: dict[Name, Entry] = {}
+        self._revocation_count = 0
         self._leases: dict[int, bool] = {}  # Whether the directory's mode permits changes.
         self._entry_mutexes, self._lease_mutexes = KeyedMutexes(), KeyedMutexes()
         self._home_mutexes = KeyedMutexes()
@@ -65,10 +76,14 @@ class Directories:
     # On the owner of an entry.
 
     @remote
-    async def find_entry(self, parent: Parent, name: bytes) -> Entry | None:
+    async def find_entry(self, parent: Parent, name: bytes, reader: int) -> Entry | None:
         """Wait while the entry is locked, so that a rename is atomic."""
-        async with self._entry_mutexes.hold((parent.inode, name)):
-            return await self._read_entry(parent, name)
+        async with self._entry_mutexes.hold(key := (parent.inode, name)):
+            entry = await self._read_entry(parent, name)
+        if entry and _is_copied(entry) and reader != self._context.placement.group:
+            self._readers.setdefault(key, set())
+            self._readers.modify(key).add(reader)
+        return entry
 
     @remote
     async def insert_entry(self, parent: Parent, name: bytes, entry: Entry) -> Entry | None:
@@ -90,6 +105,8 @@ class Directories:
             async with self._lease_mutexes.hold(parent.inode):
                 if not await self._acquire_lease(parent.inode):
                     raise_errno(errno.EACCES)
+            readers = self._readers.pop(key := (parent.inode, name), ())
+            await gather_results([self._call(group, self.revoke_entry, key) for group in readers])
             return await self._read_entry(parent, name)
         except OSError:
             self._entry_mutexes.release((parent.inode, name))
@@ -237,6 +254,24 @@ class Directories:
             record.mtime_ns = record.ctime_ns = max(*changes.values(), record.ctime_ns + 1)
 
     # On any group.
+
+    async def look_up_entry(self, parent: Parent, name: bytes) -> Entry | None:
+        if entry := self._entry_copies.get((parent.inode, name)):
+            return entry
+        placement, revocation_count = self._context.placement, self._revocation_count
+        owner = placement.get_entry_owner(parent.inode, name)
+        entry = await self._call(owner, self.find_entry, parent, name, placement.group)
+        is_remote = owner != placement.group and not self._context.peers.is_isolated
+        # A revocation has another connection than the reply, and can overtake it.
+        is_current = revocation_count == self._revocation_count
+        if entry and _is_copied(entry) and is_remote and is_current:
+            self._entry_copies[parent.inode, name] = entry
+        return entry
+
+    @remote
+    async def revoke_entry(self, name: Name) -> None:
+        self._revocation_count += 1
+        self._entry_copies.pop(name, None)
 
     async def list_entries(self, directory: int, host_path: bytes | None) -> Listing:
         """Return the entries, sorted by name."""

@@ -24,6 +24,9 @@ from tideover.filesystem.peers import remote, repeatable
 from tideover.filesystem.records import STRIPE_BYTES, Attributes, raise_errno
 
 MAX_FILE_BYTES = 1 << 50
+# The home relays a write of up to this size to its stripe, which saves one or two round trips.
+MAX_RELAYED_BYTES = 64 << 10
+_MAX_OWN_STRIPES = 256
 NOW = -(1 << 63)  # As a time: the present.
 Extent = tuple[int, int, int]  # A group, an offset and a size, within one stripe.
 
@@ -82,20 +85,20 @@ class FileData:
 
     async def write(self, inode: int, offset: int, data: bytes, *, is_mapped: bool) -> None:
         home, size = self._context.placement.get_home(inode), len(data)
+        known = self._context.kernel[inode]
+        first_index, last_index = offset // STRIPE_BYTES, (offset + size - 1) // STRIPE_BYTES
+        is_own = first_index == last_index and last_index in known.own_stripe_indices
+        if is_own and not is_mapped and not known.may_be_cached:
+            await self.write_content(inode, offset, data)
+            arguments = inode, offset, size, self._group, data[-1:]
+            if await self._call(home, self.commit_uncached_range, *arguments):
+                return
+            known.may_be_cached = True
         path = self._context.kernel.describe_inode(inode) if is_mapped else None
-        extents = await self._call(
-            home, self.allocate_range, inode, offset, size, self._group, path
-        )
-        await self._write_extents(inode, extents, data)
-        await self._call(
-            home,
-            self.commit_range,
-            inode,
-            offset,
-            size,
-            self._group,
-            b"" if is_mapped else data[-1:],
-        )
+        relay = home if size <= MAX_RELAYED_BYTES or not last_index else self._group
+        owner = await self._call(relay, self.write_range, inode, offset, data, self._group, path)
+        if owner == self._group != home and last_index not in known.own_stripe_indices:
+            known.own_stripe_indices = (last_index, *known.own_stripe_indices)[:_MAX_OWN_STRIPES]
 
     async def append(self, inode: int, data: bytes) -> int:
         """Return the new size."""
@@ -153,6 +156,22 @@ class FileData:
             calls.append(self._call(group, self.write_content, inode, offset, part))
             position += size
         await gather_results(calls)
+
+    # On the group of the program, or on the home.
+
+    @remote
+    async def write_range(
+        self, inode: int, offset: int, data: bytes, writer: int, mapped_path: str | None
+    ) -> int:
+        """Return the group of the last stripe. `mapped_path` is as for `allocate_range`."""
+        home, size = self._context.placement.get_home(inode), len(data)
+        extents = await self._call(
+            home, self.allocate_range, inode, offset, size, writer, mapped_path
+        )
+        await self._write_extents(inode, extents, data)
+        last_byte = data[-1:] if mapped_path is None else b""
+        await self._call(home, self.commit_range, inode, offset, size, writer, last_byte)
+        return extents[-1][0] if extents else home
 
     # On the group of a stripe.
 
@@ -222,12 +241,23 @@ class FileData:
             await self._caches.invalidate_range(inode, writer, offset, size, last_byte)
 
     @remote
+    async def commit_uncached_range(
+        self, inode: int, offset: int, size: int, writer: int, last_byte: bytes
+    ) -> bool:
+        """Commit a write that had no `allocate_range`. Return False if it must be repeated.
+
+        That is so if a group may have written a mapped page back over it.
+        """
+        if self._caches.has_had_session(inode):
+            return False
+        await self.commit_range(inode, offset, size, writer, last_byte)
+        return True
+
+    @remote
     async def append_data(self, inode: int, data: bytes, writer: int) -> int:
         async with self._size_mutexes.hold(inode):
             offset = self._inodes.get_record(inode).size
-            extents = await self.allocate_range(inode, offset, len(data), writer, None)
-            await self._write_extents(inode, extents, data)
-            await self.commit_range(inode, offset, len(data), writer, data[-1:])
+            await self.write_range(inode, offset, data, writer, None)
         return offset + len(data)
 
     @remote

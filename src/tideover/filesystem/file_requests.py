@@ -59,7 +59,8 @@ class FileRequests:
             Opcode.SETLKW: self._handle_setlk,
             Opcode.IOCTL: self._handle_ioctl,
         }
-        self.context.device.eager_handlers |= {self._handle_read, self._handle_write}
+        handlers = self._handle_create, self._handle_open, self._handle_read, self._handle_write
+        self.context.device.eager_handlers.update(handlers)
         self.context.device.small_transfers = SmallTransfers(self)
 
     async def _handle_create(self, request: Request) -> bytes:
@@ -112,8 +113,8 @@ class FileRequests:
 
     async def _handle_write(self, request: Request) -> bytes:
         handle, offset, size, _, flags = fuse.TRANSFER_IN.unpack_from(request.body)
-        data, is_mapped = request.body[fuse.TRANSFER_IN.size :], fuse.is_mapped_write(request.body)
-        await self._write(request.inode, handle, offset, data, flags, is_mapped=is_mapped)
+        is_mapped = fuse.is_mapped_write(request.body)
+        await self._write(request.inode, handle, offset, request.data, flags, is_mapped=is_mapped)
         return fuse.WRITE_OUT.pack(size)
 
     def get_capacity(self, inode: int, handle: int, offset: int | None) -> int:
@@ -135,7 +136,7 @@ class FileRequests:
         return self.data.read_local(inode, offset, size)
 
     def apply_run(self, inode: int, run: WriteRun) -> None:
-        data = bytes(run.data)
+        data = b"".join(run.parts)
         write = self._write(inode, run.handle, run.offset, data, run.flags, is_mapped=False)
         with self.data.backdate_write(inode, run.time_ns), contextlib.suppress(StopIteration):
             write.send(None)

@@ -25,13 +25,21 @@ class CacheSession(msgspec.Struct, array_like=True):
 
 @dataclasses.dataclass(slots=True)
 class KernelInode:
-    """`lookup_count` is the kernel's, plus the lookups that are under way."""
+    """What this group knows of an inode.
+
+    Attributes:
+        lookup_count: The kernel's, plus the lookups that are under way.
+        own_stripe_indices: Recently written stripes that another home has assigned to this group.
+        may_be_cached: That home has had a session of the file, so each write must announce itself.
+    """
 
     attributes: Attributes
     lookup_count: int = 0
     names: tuple[Name, ...] = ()
     is_forwarded: bool = False
     session: CacheSession | None = None
+    own_stripe_indices: tuple[int, ...] = ()
+    may_be_cached: bool = False
 
     def get_input_path(self) -> bytes | None:
         """Return the host's file, if this group may read it in place."""

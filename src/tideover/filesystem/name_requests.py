@@ -69,6 +69,7 @@ class NameRequests:
             Opcode.LINK: self._handle_link,
             Opcode.STATFS: self._handle_statfs,
         }
+        context.device.eager_handlers |= {self._handle_lookup, self._handle_getattr}
 
     def pack_entry(self, request: Request, name: Name, attributes: Attributes | None) -> bytes:
         """Return the reply for `name`, whose inode's lookup has been counted."""

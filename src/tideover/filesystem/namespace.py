@@ -65,8 +65,8 @@ class Namespace:
     async def look_up(self, name: Name) -> Attributes | None:
         if anchor := self._context.layout.get_anchors(name[0]).get(name[1]):
             return self._kernel.add_lookup(get_anchor_attributes(anchor)).attributes
-        parent, owner = self._get_parent(name), self._placement.get_entry_owner(*name)
-        while entry := await self._call(owner, self._directories.find_entry, parent, name[1]):
+        parent = self._get_parent(name)
+        while entry := await self._directories.look_up_entry(parent, name[1]):
             if attributes := await self._hold_inode(entry):
                 return attributes
         return None

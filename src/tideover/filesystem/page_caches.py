@@ -187,6 +187,10 @@ class PageCaches:
             for group, registration in self._registrations.get(inode, {}).items()
         )
 
+    def has_had_session(self, inode: int) -> bool:
+        """Return whether any group has ever registered a session of the file."""
+        return inode in self._registrations
+
     def mark_written(self, inode: int, writer: int) -> None:
         """Call before the group `writer` changes the file with a system call."""
         for group, registration in self._registrations.get(inode, {}).items():

@@ -240,4 +240,4 @@ class Peers:
             else:
                 self._send_frame(writer, call_id, 0, msgspec.msgpack.encode(result))
 
-        self._tasks.start_task(answer_call(self._endpoints[method_index]))
+        self._tasks.start_eagerly(answer_call(self._endpoints[method_index]))

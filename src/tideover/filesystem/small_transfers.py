@@ -23,7 +23,8 @@ class WriteRun:
     offset: int
     flags: int
     capacity: int
-    data: bytearray
+    parts: list[bytes]
+    size: int = 0
     time_ns: int = 0
 
 
@@ -71,12 +72,13 @@ class SmallTransfers:
         is_append = flags & os.O_APPEND
         if (run := self._runs.get(inode)) is None:
             capacity = self._files.get_capacity(inode, handle, None if is_append else offset)
-            run = WriteRun(handle, offset, flags, capacity, bytearray())
-        is_adjacent = is_append or offset == run.offset + len(run.data)
+            run = WriteRun(handle, offset, flags, capacity, [])
+        is_adjacent = is_append or offset == run.offset + run.size
         if size > run.capacity or not is_adjacent or handle != run.handle or flags != run.flags:
             return False
         self._runs[inode] = run
-        run.data += body[fuse.TRANSFER_IN.size :]
+        run.parts.append(bytes(body[fuse.TRANSFER_IN.size :]))
+        run.size += size
         run.capacity -= size
         run.time_ns = time.time_ns()
         self._remaining_bytes -= size
@@ -87,7 +89,7 @@ class SmallTransfers:
         handle, offset, size, read_flags, _ = fuse.TRANSFER_IN.unpack_from(body)
         run, readahead = self._runs.get(inode), self._readaheads.get(inode)
         # A run changes no byte after its end, and extends the file no further.
-        if run and (run.flags & os.O_APPEND or offset < run.offset + len(run.data)):
+        if run and (run.flags & os.O_APPEND or offset < run.offset + run.size):
             return None
         if not read_flags & fuse.READ_LOCKOWNER:  # It fills the page cache.
             return None

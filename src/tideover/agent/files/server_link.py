@@ -10,6 +10,7 @@ from tideover.agent.context import NodeContext
 from tideover.agent.files.store_requests import StoreRequests
 from tideover.errors import TideoverError
 from tideover.filesystem import agent_messages as messages
+from tideover.filesystem.content.disk_cache import CacheFile
 from tideover.support.async_channel import AsyncChannel
 from tideover.support.channel import create_socket_pair
 
@@ -75,20 +76,22 @@ class ServerLink:
             future.set_result(result)
 
     def _handle_message(self, message: messages.ToAgent) -> None:
+        descriptors = self._channel.received_descriptors
+        file = CacheFile(descriptors.popleft()) if descriptors else None
         if self._is_closed:
             return
         if isinstance(message, Result):
             self._resolve(message)
         elif isinstance(message, messages.Call):
-            task = self._context.tasks.start(self._answer(message))
+            task = self._context.tasks.start(self._answer(message, file))
             self._calls.add(task)
             task.add_done_callback(self._calls.remove)
         else:
             self._handle_event(message)
 
-    async def _answer(self, call: messages.Call) -> None:
+    async def _answer(self, call: messages.Call, file: CacheFile | None) -> None:
         try:
-            data = await self.requests.execute(call.request)
+            data = await self.requests.execute(call.request, file)
         except TideoverError as error:
             self._handle_event(messages.Failed(str(error)))
         else:

@@ -10,9 +10,10 @@ import msgspec
 
 from tideover.agent.context import NodeContext
 from tideover.agent.files.pacing import consume_in_background
-from tideover.errors import ConfigurationError
+from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.filesystem import agent_messages as messages
 from tideover.filesystem.content.chunks import download_chunk, upload_chunk, verify_chunk
+from tideover.filesystem.content.disk_cache import CacheFile, Location
 from tideover.filesystem.inputs.registry import InputRegistry, list_inbox
 from tideover.filesystem.settings import FileServerSettings
 from tideover.store.base import Bytes, Store
@@ -74,10 +75,17 @@ class StoreRequests:
             lambda scope: InputRegistry(store, settings, scope, self._consume)
         )
 
-    async def execute(self, request: messages.StoreRequest) -> bytes:
-        """Return the reply, after any outage. A `TideoverError` must stop the job."""
-        if self._is_shadow and isinstance(request, messages.StoreChunk):
+    async def execute(self, request: messages.StoreRequest, file: CacheFile | None) -> bytes:
+        """Return the reply, after any outage. A `TideoverError` must stop the job.
+
+        `file` has the descriptor that came with `request`.
+        """
+        if self._is_shadow and isinstance(request, messages.StoreChunk | messages.StoreCachedChunk):
             return b""
+        if isinstance(request, messages.StoreCachedChunk):
+            assert file is not None
+            location = Location(file, request.offset, request.size)
+            return await self._context.call_store(self._upload_cached, request.digest, location)
         if isinstance(request, messages.StartInputs):
             return b"%d" % await self._start_inputs()
         if isinstance(request, messages.HashInputs):
@@ -104,6 +112,15 @@ class StoreRequests:
         while not await context.call_store(registry.has_index):
             await delay.sleep()
         return tail.run_index
+
+    def _upload_cached(self, digest: bytes, location: Location) -> bytes:
+        """A damaged disk is a fault of the node, so it is no error of the job."""
+        try:
+            data = location.read_verified(digest)
+        except CorruptDataError as error:
+            return str(error).encode()
+        upload_chunk(self._context.store, digest, data, self._consume)
+        return b""
 
     def _execute_blocking(self, request: messages.StoreRequest) -> bytes:
         context = self._context

@@ -8,12 +8,16 @@ import asyncio
 import contextlib
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 from tideover.errors import CorruptDataError
-from tideover.filesystem.agent_messages import FetchChunk, StoreChunk, StoreRequest
-from tideover.filesystem.content.chunks import compute_digest, verify_chunk
+from tideover.filesystem.agent_messages import (
+    FetchChunk,
+    StoreCachedChunk,
+    StoreChunk,
+    StoreRequest,
+)
+from tideover.filesystem.content.chunks import compute_digest
 from tideover.filesystem.content.disk_cache import DiskCache, Location
 from tideover.filesystem.content.shared_calls import SharedCalls
 
@@ -26,7 +30,9 @@ UPLOAD_COUNT = 16
 # A chunk that is overwritten or deleted this soon never reaches the store.
 UPLOAD_DELAY_SECONDS = 2.0
 
-CallAgent = Callable[[StoreRequest], Awaitable[bytes]]
+
+class CallAgent(Protocol):
+    async def __call__(self, request: StoreRequest, *descriptors: int) -> bytes: ...
 
 
 class PendingChunk(NamedTuple):
@@ -41,9 +47,7 @@ class PendingChunk(NamedTuple):
         """Return the verified chunk, or raise `CorruptDataError`."""
         if isinstance(self.holder, bytes):
             return self.holder
-        data = self.holder.read(0, self.size)
-        verify_chunk(self.digest, data, "this node's disk")
-        return data
+        return self.holder.read_verified(self.digest)
 
 
 class ChunkPool:
@@ -65,7 +69,7 @@ class ChunkPool:
         self._fetches: SharedCalls[bytes, bytes] = SharedCalls()
         self._has_room, self._has_work = asyncio.Event(), asyncio.Event()
 
-    def add(self, data: bytes) -> bytes:
+    def add(self, data: bytes | memoryview) -> bytes:
         """Return the digest of a chunk, which the caller must `retain` before it next awaits."""
         digest = compute_digest(data)
         if digest not in self._reference_counts:
@@ -142,7 +146,13 @@ class ChunkPool:
                     await self._has_work.wait()
 
     async def _upload(self, digest: bytes) -> None:
-        await self._call_agent(StoreChunk(digest, self._queue.pop(digest).read()))
+        holder = self._queue.pop(digest).holder
+        if isinstance(holder, bytes):
+            await self._call_agent(StoreChunk(digest, holder))
+        else:
+            request = StoreCachedChunk(digest, holder.offset, holder.size)
+            if message := await self._call_agent(request, holder.file.descriptor):
+                raise CorruptDataError(message.decode())
         self._remove_pending(digest)
 
     def _compute_delay(self) -> float | None:

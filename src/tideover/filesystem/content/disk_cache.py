@@ -6,18 +6,18 @@ import weakref
 from typing import NamedTuple
 
 from tideover.errors import CorruptDataError
+from tideover.filesystem.content.chunks import verify_chunk
 from tideover.filesystem.content.extents import BLOCK_BYTES
 
 MAX_FILE_COUNT = 64
 
 
 class CacheFile:
-    """An append-only file, which is closed when its last reference goes."""
+    """An append-only file, which closes `descriptor` when its last reference goes."""
 
-    def __init__(self, directory: str) -> None:
-        with tempfile.TemporaryFile(dir=directory) as file:
-            self.descriptor = os.dup(file.fileno())
-        weakref.finalize(self, os.close, self.descriptor)
+    def __init__(self, descriptor: int) -> None:
+        self.descriptor = descriptor
+        weakref.finalize(self, os.close, descriptor)
         self.size = 0
         self.digests: set[bytes] = set()
         self.pinned_digests: set[bytes] = set()
@@ -38,6 +38,12 @@ class Location(NamedTuple):
             raise CorruptDataError(f"cannot read a chunk from this node's disk: {error}") from error
         if len(data) != size:
             raise CorruptDataError(f"read {len(data)} bytes of a cached chunk, expected {size}")
+        return data
+
+    def read_verified(self, digest: bytes) -> bytes:
+        """Return the whole chunk, or raise `CorruptDataError` unless it has `digest`."""
+        data = self.read(0, self.size)
+        verify_chunk(digest, data, "this node's disk")
         return data
 
 
@@ -80,7 +86,7 @@ class DiskCache:
             return False
         try:
             has_room = self._files and self._files[-1].size < self._file_bytes
-            file = self._files[-1] if has_room else CacheFile(self._directory)
+            file = self._files[-1] if has_room else self._create_file()
             if os.pwrite(file.descriptor, data, file.size) != len(data):
                 return False
         except OSError:
@@ -91,6 +97,10 @@ class DiskCache:
         file.digests.add(digest)
         file.size += len(data)
         return True
+
+    def _create_file(self) -> CacheFile:
+        with tempfile.TemporaryFile(dir=self._directory) as file:
+            return CacheFile(os.dup(file.fileno()))
 
     def _evict_file(self) -> bool:
         for file in self._files:

@@ -219,12 +219,13 @@ class ContentStore:
                 break
             keys.append(key)
         blocks = [self._dirty_blocks[key].extents for key in keys]
-        data = b"".join(
+        views = [
             _get_dirty_view(extent)
             for block in blocks
             for extent in block
             if isinstance(extent.source, bytearray)
-        )
+        ]
+        data = views[0] if len(views) == 1 else b"".join(views)
         digest, offset = self._pool.add(data) if data else b"", 0
         for key, block in zip(keys, blocks, strict=True):
             sealed: list[Extent] = []

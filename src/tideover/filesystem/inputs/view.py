@@ -1,7 +1,6 @@
 """The host's tree as the ranks see it: immutable, apart from the files of the job's inbox."""
 
 import asyncio
-import contextlib
 import errno
 import math
 import os
@@ -211,9 +210,9 @@ class HostView:
         """Return the last listing. Only the first call waits, so an outage stops no rank."""
         self._refresh_inbox()
         if not self._is_inbox_listed.is_set():
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._is_inbox_listed.wait(), FIRST_INBOX_TIMEOUT_SECONDS)
-            self._is_inbox_listed.set()
+            loop = asyncio.get_running_loop()
+            loop.call_later(FIRST_INBOX_TIMEOUT_SECONDS, self._is_inbox_listed.set)
+            await self._is_inbox_listed.wait()
         return self._inbox_paths
 
     def _refresh_inbox(self) -> None:
