@@ -22,4 +22,5 @@ class LibraryBuildHook(BuildHookInterface):
         build_data["pure_python"] = False
         build_data["tag"] = f"py3-none-linux_{platform.machine()}"
         for path in (*native_paths, build_mpi_libraries(), build_forwarding_libraries()):
-            build_data["force_include"][str(path)] = str(path.relative_to(source_directory))
+            if path.exists():
+                build_data["force_include"][str(path)] = str(path.relative_to(source_directory))

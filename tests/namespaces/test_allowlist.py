@@ -3,6 +3,7 @@
 import errno
 import mmap
 import struct
+from itertools import product
 
 import pytest
 
@@ -94,8 +95,9 @@ def test_absent_and_privileged_calls_fail(driver):
 @pytest.mark.parametrize("is_restored", [False, True])
 def test_calls_of_the_fast_path_are_not_reported(is_restored):
     program = allowlist.create_filter(is_restored, 1)
-    actions = {run_filter(program, Call[name.upper()]) for name in FAST_CALLS.split()}
-    actions |= {run_filter(program, Call.EPOLL_WAIT, (3, 0, 1, ms)) for ms in (999, (1 << 64) - 1)}
+    calls = [(Call[name.upper()], ()) for name in FAST_CALLS.split()]
+    calls += product((Call.EPOLL_WAIT, Call.EPOLL_PWAIT), [(3, 0, 1, 999), (3, 0, 1, 2**64 - 1)])
+    actions = {run_filter(program, *call) for call in calls if call[0] >= 0}
     actions.add(run_filter(program, Call.MMAP, (0, 4096, 3, mmap.MAP_ANONYMOUS)))
     if not is_restored:
         actions.add(run_filter(program, Call.OPENAT))
@@ -112,5 +114,7 @@ def test_filter_finds_the_rule_of_each_number():
 
 def test_32_bit_call_is_refused():
     action = run_filter(allowlist.create_filter(False, 1), Call.READ, architecture=0x40000003)
-    description = allowlist.describe_refusal(0, Registers(*[0] * 27), action - seccomp.TRACE)
+    description = allowlist.describe_refusal(
+        0, Registers._make([0] * len(Registers._fields)), action - seccomp.TRACE
+    )
     assert description.startswith("made a 32-bit system call")

@@ -12,6 +12,7 @@ from tideover.support.libc import Call
 
 NODE_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2)
 # Stands for the agent: it stays the parent of the command.
+MKDIR_CALL = Call.MKDIR if Call.MKDIR >= 0 else Call.MKDIRAT
 PARENT = ("sh", "-c", '"$@"; exit', "sh")
 START_DAEMON = "subprocess.Popen('setsid sleep infinity &', shell=True).wait()"
 
@@ -19,7 +20,7 @@ START_DAEMON = "subprocess.Popen('setsid sleep infinity &', shell=True).wait()"
 def block_rank_on_file_server(driver):
     """The server reads a refused write and never answers it, so not even SIGKILL ends the rank."""
     driver.write_line("os.mkdir('/outside')")
-    driver.wait_until_in_call(Call.MKDIR)
+    driver.wait_until_in_call(MKDIR_CALL)
 
 
 def start_ranks(driver, **options):
@@ -78,7 +79,7 @@ def test_rank_sees_no_error_of_a_lost_file_server(driver):
         server.kill()
         wait_until(lambda: has_ended(server) and server.num_threads() == 1)
         driver.write_line("os.mkdir('directory')")
-        driver.wait_until_in_call(Call.MKDIR)
+        driver.wait_until_in_call(MKDIR_CALL)
         assert driver.call("get_events") == []
         assert driver.read_available() == b""
     finally:

@@ -85,7 +85,7 @@ def test_stopped_child_asks_for_a_retry_and_stays_stopped(driver):
 
 def test_process_without_its_main_thread_asks_for_a_retry(driver):
     driver.start_expressions("threading.Thread(target=signal.pause).start()")
-    driver.write_line("call_kernel(60, 0)")
+    driver.write_line("call_kernel(Call.EXIT, 0)")
     wait_until(lambda: has_ended(driver.list_ranks()[0]))
     with pytest.raises(RetryError, match=r"the main thread of process \d+ has exited"):
         driver.call("freeze")
@@ -96,8 +96,8 @@ def test_freeze_waits_for_a_reply_of_the_file_server_and_times_out(file_driver):
     file_driver.start_expressions()
     server = file_driver.get_file_server()
     stop_process(server)
-    file_driver.write_line("call_kernel(83, b'directory', 0o755)")
-    file_driver.wait_until_in_call(Call.MKDIR)
+    file_driver.write_line("call_kernel(Call.MKDIRAT, -100, b'directory', 0o755)")
+    file_driver.wait_until_in_call(Call.MKDIRAT)
     with pytest.raises(RetryError, match=r"did not stop within 0.2 s"):
         file_driver.call("freeze", 0.2)
     server.send_signal(signal.SIGCONT)

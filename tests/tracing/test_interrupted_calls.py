@@ -1,5 +1,6 @@
 """No stop by the tracer shortens a transfer, fails a wait, or starts a timeout again."""
 
+import errno
 import signal
 import socket
 import time
@@ -12,8 +13,9 @@ from tideover.support.libc import Call
 
 TRANSFER_NAMES = ("write", "writev", "send", "sendmsg", "sendfile", "recv", "recvmsg")
 WAIT_NAMES = (
-    *("epoll_wait", "poll", "nanosleep", "clock_nanosleep", "futex", "sigtimedwait", "semtimedop"),
+    *("epoll_wait", "nanosleep", "clock_nanosleep", "futex", "sigtimedwait", "semtimedop"),
     *("read", "pselect"),
+    *(["poll"] if Call.POLL >= 0 else []),
 )
 LONG_TIMEOUT_SECONDS = 10_000
 
@@ -120,6 +122,20 @@ def test_handled_signal_still_interrupts_a_continued_wait(driver, disturbance):
     driver.wait_until_blocked(len(WAIT_NAMES) + 1)
     driver.write_line(int(signal.SIGUSR1))
     assert read_cases(driver, len(WAIT_NAMES)) == dict.fromkeys(WAIT_NAMES, "result -4")
+
+
+@pytest.mark.parametrize("call", ["Call.READ, os.pipe()[0], bytes(1), 1", "Call.PPOLL"])
+def test_signal_that_arrives_during_a_freeze_interrupts_a_call(driver, call):
+    """The kernel restarts these calls after a stop, but not after a handler."""
+    pid = driver.start_expressions("signal.signal(signal.SIGUSR1, lambda *_: None)")
+    driver.write_line(f"print_value('waiting') or call_kernel({call})")
+    assert driver.read_value() == "waiting"
+    driver.wait_until_blocked(1)
+    driver.call("freeze")
+    arguments = int(Call.TKILL), pid, int(signal.SIGUSR1)
+    driver.call("evaluate", f"self._processes[{pid}].leader.run_system_call{arguments}")
+    driver.call("thaw")
+    assert driver.read_value() == -errno.EINTR
 
 
 def test_capture_waits_for_a_connect_call_even_if_resets_are_permitted(driver):

@@ -176,19 +176,21 @@ def test_cut_waits_while_an_edge_could_be_repeated(driver):
 
 
 @pytest.mark.parametrize(
-    "call", ["call_kernel(223, 0, 1, time, 0)", "call_kernel(230, 2, 1, time)"]
+    "call",
+    [
+        "call_kernel(Call.TIMER_SETTIME, 0, 1, time, 0)",
+        "call_kernel(Call.CLOCK_NANOSLEEP, 2, 1, time)",
+    ],
 )
 def test_absolute_deadline_on_a_cpu_clock_is_refused(driver, call):
     """The kernel's clock starts at zero after a restore."""
     driver.start_expressions("""
         time = bytes(32)
         for clock in (2, 1):
-            call_kernel(222, clock, 0, ctypes.create_string_buffer(4))
+            call_kernel(Call.TIMER_CREATE, clock, 0, ctypes.create_string_buffer(4))
     """)
-    assert driver.evaluate("call_kernel(223, 1, 1, time, 0), call_kernel(230, 1, 1, time)") == [
-        0,
-        0,
-    ]
+    assert driver.evaluate("call_kernel(Call.TIMER_SETTIME, 1, 1, time, 0)") == 0
+    assert driver.evaluate("call_kernel(Call.CLOCK_NANOSLEEP, 1, 1, time)") == 0
     driver.write_line(call)
     wait_until(lambda: driver.call("get_events") or driver.has_line())
     assert "an absolute time on a CPU clock" in driver.call("get_events")[0].description

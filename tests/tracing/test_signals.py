@@ -135,9 +135,9 @@ def test_programs_own_sigkill_is_not_reported(driver):
     for kill in (
         "os.kill(pid, 9)",
         "os.killpg(pid, 9)",
-        "call_kernel(200, pid, 9)",
-        "call_kernel(234, pid, pid, 9)",
-        "call_kernel(424, call_kernel(434, pid), 9)",
+        "call_kernel(Call.TKILL, pid, 9)",
+        "call_kernel(Call.TGKILL, pid, pid, 9)",
+        "call_kernel(Call.PIDFD_SEND_SIGNAL, call_kernel(Call.PIDFD_OPEN, pid), 9)",
     ):
         assert driver.evaluate(f"run_killed(lambda pid: {kill})") == -signal.SIGKILL
     script = (
@@ -162,7 +162,7 @@ def test_outside_sigcont_of_a_child_that_the_program_has_stopped_is_reported(dri
 def test_burst_of_outside_signals_interrupts_no_thread(driver):
     """A thread that left a stop took the signal that had woken another one."""
     driver.start_expressions("""
-        wrong_results, events, data = [], ctypes.create_string_buffer(12), bytes(1 << 17)
+        wrong_results, events, data = [], ctypes.create_string_buffer(16), bytes(1 << 17)
 
         def repeat_call(expected, *arguments):
             while True:
@@ -174,8 +174,8 @@ def test_burst_of_outside_signals_interrupts_no_thread(driver):
                 time.sleep(0.001)
 
         reader, writer = os.pipe()
-        calls = [(0, 232, call_kernel(291, 0), events, 1, 3)] * 3
-        for call in (*calls, (len(data), 1, writer, data, len(data))):
+        calls = [(0, EPOLL_WAIT, call_kernel(Call.EPOLL_CREATE1, 0), events, 1, 3)] * 3
+        for call in (*calls, (len(data), Call.WRITE, writer, data, len(data))):
             threading.Thread(target=repeat_call, args=call).start()
         threading.Thread(target=drain_pipe).start()
     """)

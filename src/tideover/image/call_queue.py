@@ -58,7 +58,7 @@ class CallQueue(contextlib.ExitStack):
             batch = self.get_batch(process.leader)
             batch.add_call(Call.CLOSE_RANGE, 0, _MAX_DESCRIPTOR, 0)
             batch.add_call(Call.SOCKETPAIR, socket.AF_UNIX, socket.SOCK_SEQPACKET, 0, bytes(8))
-            batch.add_call(Call.DUP2, 0, self._channel_number)
+            batch.add_call(Call.DUP3, 0, self._channel_number, 0)
         self.run()
         for process in processes:
             descriptor = copy_descriptor(process.pid, 1)

@@ -33,6 +33,7 @@ _REFUSED_FLAGS = {
     "ui": "a userfaultfd range",
     "ss": "a shadow stack",
     "sl": "sealed memory",
+    "mt": "tagged memory",
 }
 _ANONYMOUS_NAME_PREFIX = b"[anon:"
 # The fields of /proc/PID/stat that precede and follow `brk` in `struct prctl_mm_map`.

@@ -7,12 +7,12 @@ import fcntl
 import functools
 import hashlib
 import os
-import platform
 import subprocess
 import sys
 from pathlib import Path
 from typing import NamedTuple
 
+from tideover.support.architecture import IS_AARCH64, MACHINE
 from tideover.support.procfs import read_cpu_flags
 
 PACKAGE_DIRECTORY = Path(__file__).parents[1]
@@ -39,11 +39,12 @@ DATA_PLANE = Library(
     "data_plane", ("transport/messages.py", "transport/engine/*.py", "mpi/data_plane/*.py")
 )
 _PAGING_PATTERNS = ("paging/kernel/*.py", "paging/lowering.py", "paging/slots.py")
-PAGING_VARIANTS = (  # The fastest is the first.
+_X86_VARIANTS = (
     Library("paging_avx512", _PAGING_PATTERNS, ("avx512f",)),
     Library("paging_avx2", _PAGING_PATTERNS, ("avx2",)),
-    Library("paging", _PAGING_PATTERNS),
 )
+# The fastest is the first.
+PAGING_VARIANTS = (*(() if IS_AARCH64 else _X86_VARIANTS), Library("paging", _PAGING_PATTERNS))
 LIBRARIES = {library.name: library for library in (DATA_PLANE, *PAGING_VARIANTS)}
 
 
@@ -60,11 +61,16 @@ def build_libraries() -> None:
     build_library(list_supported_paging_variants()[0])
 
 
-def build_library(library: Library = DATA_PLANE) -> Path:
+def get_library_path(library: Library) -> Path:
     """Return the path of `library` for the current sources and this processor type."""
     sources = b"".join(path.read_bytes() for path in library.list_sources())
-    name = f"{library.name}-{platform.machine()}-{hashlib.sha256(sources).hexdigest()[:16]}.so"
-    path = Path(__file__).with_name("build") / name
+    name = f"{library.name}-{MACHINE}-{hashlib.sha256(sources).hexdigest()[:16]}.so"
+    return Path(__file__).with_name("build") / name
+
+
+def build_library(library: Library = DATA_PLANE) -> Path:
+    """Return the path of `library`, which is compiled unless it exists."""
+    path = get_library_path(library)
     if not path.exists():
         path.parent.mkdir(exist_ok=True)
         with Path(__file__).open() as lock_file:

@@ -7,7 +7,6 @@ optimises all of them together, for any processor of this type that has the libr
 import importlib
 import multiprocessing
 import os
-import platform
 import subprocess
 import sys
 import tempfile
@@ -20,7 +19,11 @@ import numba
 from llvmlite import binding, ir
 
 from tideover.native import build, functions, lowering
+from tideover.support.architecture import MACHINE
 
+# The linker adds these for AArch64's `long double`.
+_BINARY128_SYMBOLS = [f"__{name}tf3" for name in ("add", "sub", "mul")]
+_BINARY128_SYMBOLS += [f"__{name}tf2" for name in ("eq", "ne", "lt", "le", "gt", "ge", "unord")]
 _symbols: dict[Callable[..., Any], str] = {}
 
 
@@ -59,6 +62,8 @@ def _register_functions(description: build.Library) -> None:
             parts = source.relative_to(build.PACKAGE_DIRECTORY.parent).with_suffix("").parts
             importlib.import_module(".".join(parts).removesuffix(".__init__"))
     lowering.register_pointer_classes()
+    for symbol in _BINARY128_SYMBOLS:
+        binding.add_symbol(symbol, 1)
     for index, function in enumerate(functions.declarations):
         symbol = function.__name__
         if not _is_external(function):
@@ -88,7 +93,7 @@ def _compile_function(index: int) -> str:
 def _link_library(object_code: bytes, path: Path) -> None:
     with tempfile.TemporaryDirectory(dir=path.parent) as directory:
         Path(directory, "engine.o").write_bytes(object_code)
-        target = f"{platform.machine()}-linux-gnu.2.17"
+        target = f"{MACHINE}-linux-gnu.2.17"
         command = [sys.executable, "-m", "ziglang", "cc", "-target", target, "-shared", "engine.o"]
         subprocess.run([*command, "-o", "engine.so"], cwd=directory, check=True)
         Path(directory, "engine.so").replace(path)

@@ -2,14 +2,13 @@
 
 # mypy: disable-error-code="empty-body"
 
-import platform
-
 from tideover.native.functions import allocate_on_stack, external, native
 from tideover.native.structures import Int32, Int32Array, Int64Array, Structure
+from tideover.support.architecture import IS_AARCH64
 
 _CLOCK_MONOTONIC = 1
 # `struct epoll_event` is packed on x86-64 only.
-EPOLL_DATA_OFFSET = 4 if platform.machine() == "x86_64" else 8
+EPOLL_DATA_OFFSET = 8 if IS_AARCH64 else 4
 EPOLL_EVENT_SIZE = EPOLL_DATA_OFFSET + 8
 EPOLL_CTL_ADD, EPOLL_CTL_DEL, EPOLL_CTL_MOD = 1, 2, 3
 

@@ -3,7 +3,6 @@
 import ctypes
 import functools
 import operator
-import platform
 import typing
 from collections.abc import Callable
 from typing import Any
@@ -24,6 +23,7 @@ from numba.extending import (
 
 from tideover.native import functions
 from tideover.native.structures import Array, Structure, ValueType, get_fields, parse_annotation
+from tideover.support.architecture import IS_AARCH64, MACHINE
 
 WORD = ir.IntType(64)
 _BYTE = ir.IntType(8)
@@ -242,7 +242,7 @@ def _clear_bytes(builder: Any, address: Any, size: Any) -> None:
 
 class _LongDoubleType(ir.Type):  # type: ignore[misc]
     def _to_string(self) -> str:
-        return "x86_fp80" if platform.machine() == "x86_64" else "fp128"
+        return "fp128" if IS_AARCH64 else "x86_fp80"
 
 
 _LONG_DOUBLE_POINTER = _LongDoubleType().as_pointer()
@@ -286,12 +286,15 @@ def _prefetch_line(builder: Any, address: Any) -> None:
 
 
 def _prefetch_for_write(builder: Any, address: Any) -> None:
-    if platform.machine() == "x86_64":  # LLVM omits it for the baseline, where it is a no-op.
-        builder.asm(ir.FunctionType(ir.VoidType(), [WORD]), "prefetchw ($0)", "r", [address], True)
+    """LLVM omits its intrinsic for x86-64's baseline, where the instruction is a no-op."""
+    instruction = "prfm pstl1keep, [$0]" if IS_AARCH64 else "prefetchw ($0)"
+    builder.asm(ir.FunctionType(ir.VoidType(), [WORD]), instruction, "r", [address], True)
 
 
 def _pause_processor(builder: Any) -> None:
-    if platform.machine() == "x86_64":
+    if IS_AARCH64:  # `yield` does nothing on a core with one thread.
+        builder.asm(ir.FunctionType(ir.VoidType(), []), "isb", "", [], True)
+    else:
         builder.call(declare_function(builder.module, "llvm.x86.sse2.pause", ir.VoidType()), ())
 
 
@@ -305,7 +308,7 @@ def _compare_and_swap(builder: Any, address: Any, expected: Any, value: Any) -> 
 
 
 def _call_system(builder: Any, *arguments: Any) -> Any:
-    instruction, registers = _SYSTEM_CALLS[platform.machine()]
+    instruction, registers = _SYSTEM_CALLS[MACHINE]
     function_type = ir.FunctionType(WORD, [WORD] * len(arguments))
     return builder.asm(function_type, instruction, registers + ",~{memory}", arguments, True)
 

@@ -10,6 +10,8 @@ from collections.abc import Callable
 from typing import Annotated, Any, Generic, NamedTuple, Self, TypeAlias, TypeVar
 
 from tideover.support.alignment import round_up
+from tideover.support.architecture import IS_AARCH64
+from tideover.support.memory_order import fence_memory
 
 Item = TypeVar("Item")
 
@@ -56,6 +58,14 @@ class ValueType(NamedTuple):
         locate = self.storage.from_address
         if pointer_class:
             return lambda address: pointer_class(locate(address + offset).value)
+
+        def acquire_value(address: int) -> Any:
+            value = locate(address + offset).value
+            fence_memory()
+            return value
+
+        if self.is_atomic and IS_AARCH64:
+            return acquire_value
         return lambda address: locate(address + offset).value
 
     def create_setter(self, offset: int) -> Callable[[int, Any], None]:
@@ -65,7 +75,11 @@ class ValueType(NamedTuple):
         def store_value(address: int, value: Any) -> None:
             storage.from_address(address + offset).value = value
 
-        return store_value
+        def release_value(address: int, value: Any) -> None:
+            fence_memory()
+            store_value(address, value)
+
+        return release_value if self.is_atomic and IS_AARCH64 else store_value
 
 
 def parse_annotation(annotation: Any) -> ValueType:

@@ -14,7 +14,7 @@ from tideover.sandbox.seccomp import ALLOW, FAIL, TRACE, Case, Comparison, Rule,
 from tideover.support import procfs
 from tideover.support.libc import Call, read_memory
 from tideover.tracing.affinity import AFFINITY_CALLS
-from tideover.tracing.arch import Registers
+from tideover.tracing.arch import SIGNAL_RETURN_MARKER, Registers
 from tideover.tracing.batch import END_CALL
 from tideover.tracing.file_calls import SIZED_CALLS, WRITE_FLAGS, WRITING_CALLS
 from tideover.tracing.file_identities import LISTING_CALLS, STATUS_CALLS
@@ -110,7 +110,7 @@ _PR_SET_SECCOMP = 22
 # names of mappings and Yama's tracer, then the options that only read, or concern capabilities.
 _PROCESS_OPTIONS = (
     *(3, 4, 15, 16, 29, 30, 35, 36, 37, 38, 39, 41, 42, 0x53564D41, 0x59616D61),
-    *(2, 7, 8, 21, 23, 24, 25, 27, 28, 34, 40, 47, 52, 0x41555856),
+    *(2, 7, 8, 21, 23, 24, 25, 27, 28, 34, 40, 47, 51, 52, 0x41555856),
 )
 # ARCH_SET_GS to ARCH_GET_GS, ARCH_GET_CPUID, and ARCH_GET_XCOMP_SUPP to ARCH_REQ_XCOMP_PERM.
 _ARCHITECTURE_OPTIONS = (0x1001, 0x1002, 0x1003, 0x1004, 0x1011, 0x1021, 0x1022, 0x1023)
@@ -142,6 +142,8 @@ def create_filter(is_restored: bool, clock_cookie: int) -> bytes:
         ),
         END_CALL: Rule(_OBSERVE),
     }
+    if SIGNAL_RETURN_MARKER:
+        rules[Call.RT_SIGRETURN] = Rule(_OBSERVE, _match_values(0, (SIGNAL_RETURN_MARKER,), ALLOW))
     if is_restored:
         names = "getpeername getsockname open openat"
         rules |= dict.fromkeys(

@@ -10,18 +10,20 @@ from collections.abc import Callable, Iterator
 import msgspec
 
 from tideover.errors import TideoverError
+from tideover.image.arch import list_unsupported_features
 from tideover.image.records import Clocks
 from tideover.sandbox import mounts, namespaces
 from tideover.sandbox.remedies import Requirement, describe_remedy, read_host
 from tideover.sandbox.sandbox import Sandbox
 from tideover.support import procfs
-from tideover.support.address_space import get_first_runtime_descriptor
-from tideover.support.libc import Call, call_kernel, copy_descriptor
-from tideover.tracing.arch import MACHINE
+from tideover.support.address_space import RUNTIME_ADDRESSES, get_first_runtime_descriptor
+from tideover.support.architecture import SUPPORTED_MACHINES
+from tideover.support.libc import PAGE_SIZE, Call, call_kernel, copy_descriptor
+from tideover.tracing import arch
 from tideover.tracing.queries import query_processes
 
 MIN_KERNEL_VERSION = (5, 14)
-_KCMP_VM = 1
+_KCMP_VM, _PROBE_ARGUMENT = 1, 1 << 40
 
 
 class Problem(msgspec.Struct, frozen=True):
@@ -50,9 +52,19 @@ def _check_system() -> dict[Requirement, str]:
     version = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
     if platform.system() != "Linux" or version < MIN_KERNEL_VERSION:
         failures[Requirement.KERNEL] = f"this is {platform.system()} {platform.release()}"
-    if platform.machine() != MACHINE:
+    if platform.machine() not in SUPPORTED_MACHINES:
         failures[Requirement.ARCHITECTURE] = f"this CPU is {platform.machine()}"
+    elif features := list_unsupported_features():
+        failures[Requirement.REGISTERS] = f"this CPU has {' and '.join(features)}"
+    if (page_size := os.sysconf("SC_PAGE_SIZE")) != PAGE_SIZE:
+        failures[Requirement.PAGES] = f"this kernel's pages have {page_size >> 10} KiB"
+    elif not failures and (end := _find_stack_end()) < RUNTIME_ADDRESSES.stop:
+        failures[Requirement.PAGES] = f"this kernel's addresses have {(end - 1).bit_length()} bits"
     return failures
+
+
+def _find_stack_end() -> int:
+    return next(item.end for item in procfs.read_mappings("self") if item.name == b"[stack]")
 
 
 def _probe_kernel() -> dict[Requirement, str]:
@@ -101,6 +113,9 @@ def _probe_tracing() -> None:
     process = sandbox.tracer.create_stopped_process(b"/bin/sh", sandbox.confine_process)
     sandbox.tracer.save_state((), query_processes([process], get_first_runtime_descriptor()), ())
     os.close(copy_descriptor(process.pid, process.leader.run_system_call(Call.EVENTFD2, 0, 0)))
+    process.leader.run_system_call(Call.GETPID, _PROBE_ARGUMENT)
+    if arch.read_registers(process.pid).arguments[0] != _PROBE_ARGUMENT:
+        raise OSError("ptrace does not report the first argument of a call that has returned")
     call_kernel(Call.KCMP, process.pid, process.pid, _KCMP_VM)
     procfs.read_file("/proc/1/task/1/children")
 

@@ -12,6 +12,8 @@ from tideover.support import procfs
 class Requirement(enum.Enum):
     KERNEL = "Linux 5.14 or later"
     ARCHITECTURE = "an x86-64 CPU"
+    REGISTERS = "a CPU without the registers of SME and FP8"
+    PAGES = "pages of 4 KiB and addresses of 48 bits"
     NAMESPACES = "root or user namespaces"
     FUSE = "/dev/fuse"
     TRACING = "ptrace and seccomp"
@@ -77,6 +79,10 @@ def describe_remedy(requirement: Requirement, host: Host) -> str:
         return "Use a newer system, such as Ubuntu 22.04, Debian 12 or RHEL 9."
     if requirement == Requirement.ARCHITECTURE:
         return "Use a machine with an Intel or AMD CPU."
+    if requirement == Requirement.REGISTERS:
+        return "Use a CPU such as Graviton 2 to 4. Linux hides SME if it boots with arm64.nosme."
+    if requirement == Requirement.PAGES:
+        return "Use the default kernel of Amazon Linux 2023, Ubuntu 22.04, Debian 12 or RHEL 9."
     if requirement == Requirement.TRACING and host.settings.get(_YAMA_SETTING) == "3":
         return f"Set {_YAMA_SETTING} to 2 or less in the host's /etc/sysctl.d, and reboot it."
     if host.container is not None:

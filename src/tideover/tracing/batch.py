@@ -18,7 +18,7 @@ MAX_DATA_BYTES = CONTROL_ADDRESSES.stop - STACK_BYTES * STACK_COUNT - DATA_ADDRE
 MAX_CALL_COUNT = 4096
 RECORD = struct.Struct("8Q")  # A call's number, its six arguments and its result.
 # Ends a table. Linux does not implement it, and the seccomp filter reports it to the tracer.
-END_CALL = Call.TUXCALL
+END_CALL = Call.NFSSERVCTL
 _PARTIAL_RECORDS = [struct.Struct(f"{1 + count}Q{8 * (7 - count)}x") for count in range(7)]
 _ALL_BITS = (1 << 64) - 1
 

@@ -19,8 +19,8 @@ class ThreadContext(msgspec.Struct, frozen=True, kw_only=True):
     A shortened transfer needs no field: the registers hold its arguments and its count so far.
 
     Attributes:
-        registers: The other general registers, by their names in `arch.Registers`.
-        extended_state: The XSAVE area, in the layout of the CPU that saved it.
+        registers: The general registers, by their names in `arch.Registers`.
+        extended_state: The other registers, in the layout of the CPU that saved them.
         signal_mask: Bit n - 1 is set if signal n is blocked.
     """
 

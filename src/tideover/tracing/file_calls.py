@@ -106,7 +106,7 @@ def check_write(tid: int, registers: Registers) -> int | RepeatedCall:
 def _has_permission(path: bytes) -> bool:
     """Return whether the job's user could write the host's `path`."""
     try:
-        call_kernel(Call.ACCESS, path, os.W_OK)
+        call_kernel(Call.FACCESSAT, _AT_FDCWD, path, os.W_OK)
     except OSError as error:  # The kernel checks the mode before the mount.
         return error.errno == errno.EROFS
     return True

@@ -10,7 +10,7 @@ import msgspec
 
 from tideover.errors import CorruptDataError
 from tideover.support.libc import Call, read_memory, write_memory
-from tideover.tracing import file_calls, kills, ptrace, waits
+from tideover.tracing import arch, file_calls, kills, ptrace, waits
 from tideover.tracing.arch import Registers
 from tideover.tracing.cpu_clocks import CpuClocks, CpuTimes
 from tideover.tracing.file_identities import (
@@ -129,12 +129,16 @@ class ObservedCalls:
             tracee.exit_handler = functools.partial(self._filter_pending_set, tracee)
         elif number in SENDING_CALLS:
             tracee.exit_handler = functools.partial(self._record_signal, pid)
+        elif number == Call.RT_SIGRETURN and arch.SIGNAL_RETURN_MARKER:
+            address = registers.instruction_pointer - len(arch.SYSTEM_CALL_INSTRUCTION)
+            arguments = (arch.SIGNAL_RETURN_MARKER,)
+            arch.write_registers(tid, registers.prepare_call(address, number, arguments))
         elif number in TIMED_CALLS:
             tracee.begin_wait(registers)
         if number == Call.RT_SIGTIMEDWAIT:
             signal_set, address = registers.arguments[:2]
             info_address = waits.get_scratch_address(registers) + ptrace.SIGNAL_INFO_BYTES
-            ptrace.write_registers(tid, registers.replace_arguments((signal_set, info_address)))
+            arch.write_registers(tid, registers.replace_arguments((signal_set, info_address)))
             tracee.exit_handler = functools.partial(self._filter_accepted_signal, tracee, address)
 
     def _open_corrected_file(self, tracee: Tracee, registers: Registers) -> None:

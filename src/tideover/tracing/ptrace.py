@@ -2,18 +2,21 @@
 
 import ctypes
 import enum
+import signal
 import struct
 
 from tideover.support.libc import Call, call_kernel
-from tideover.tracing.arch import EXTENDED_STATE_NOTE, Registers
 
 WAIT_ALL = 0x40000000  # __WALL
 SYSTEM_CALL_SIGNAL = 0x85  # SIGTRAP | 0x80, with PTRACE_O_TRACESYSGOOD
 SIGNAL_INFO_BYTES = 128
+GENERAL_REGISTERS_NOTE = 1  # NT_PRSTATUS
+# The kernel's own results for a call that it restarts unless a handler runs.
+ERESTARTSYS, ERESTARTNOINTR, ERESTARTNOHAND, ERESTART_RESTARTBLOCK = 512, 513, 514, 516
+RESTART_RESULTS = (-ERESTARTSYS, -ERESTARTNOINTR, -ERESTARTNOHAND, -ERESTART_RESTARTBLOCK)
 
-_GENERAL_REGISTERS_NOTE = 1  # NT_PRSTATUS
 _MAX_REGISTER_SET_BYTES = 1 << 15
-_SYSCALL_INFO_EXIT = 2
+_SYSTEM_CALL_INFO = struct.Struct("B23xi4xq")  # op, entry.nr and entry.args[0]
 _PEEK_COUNT = 64
 # A tracer has one thread, so all requests share these.
 _buffer = ctypes.create_string_buffer(_MAX_REGISTER_SET_BYTES)
@@ -53,6 +56,16 @@ class Event(enum.IntEnum):
     STOP = 128
 
 
+class CallStop(enum.IntEnum):
+    """Where in a system call a thread is stopped."""
+
+    NONE = 0
+    ENTRY = 1
+    EXIT = 2
+    SECCOMP = 3
+
+
+_SECCOMP_STOP_INFO = struct.pack("iii116x", signal.SIGTRAP, 0, Event.SECCOMP << 8 | signal.SIGTRAP)
 # PTRACE_O_TRACESYSGOOD, PTRACE_O_EXITKILL, and the option of each event, which is 1 << event.
 _OPTIONS = 1 | 1 << 20 | sum(1 << event for event in Event if Event.NONE < event < Event.STOP)
 
@@ -64,22 +77,6 @@ def send_request(request: Request, tid: int, address: object = 0, data: object =
 def seize_process(pid: int) -> None:
     """Trace `pid` and all its later threads and descendants, which die with the tracer."""
     send_request(Request.SEIZE, pid, 0, _OPTIONS)
-
-
-def read_registers(tid: int) -> Registers:
-    return Registers.decode(_read_register_set(tid, _GENERAL_REGISTERS_NOTE, 512))
-
-
-def write_registers(tid: int, registers: Registers) -> None:
-    _write_register_set(tid, _GENERAL_REGISTERS_NOTE, registers.encode())
-
-
-def read_extended_state(tid: int) -> bytes:
-    return _read_register_set(tid, EXTENDED_STATE_NOTE, _MAX_REGISTER_SET_BYTES)
-
-
-def write_extended_state(tid: int, state: bytes) -> None:
-    _write_register_set(tid, EXTENDED_STATE_NOTE, state)
 
 
 def read_signal_mask(tid: int) -> int:
@@ -116,9 +113,29 @@ def read_rseq_address(tid: int) -> int:
     return int.from_bytes(_read_data(Request.GET_RSEQ_CONFIGURATION, tid, 24, 24)[:8], "little")
 
 
+def read_call_stop(tid: int) -> int:
+    """Return the `CallStop` of the thread."""
+    return _read_data(Request.GET_SYSCALL_INFO, tid, 1, 1)[0]
+
+
 def is_system_call_exit(tid: int) -> bool:
     """Return whether a system call stop follows the call."""
-    return _read_data(Request.GET_SYSCALL_INFO, tid, 1, 1)[0] == _SYSCALL_INFO_EXIT
+    return read_call_stop(tid) == CallStop.EXIT
+
+
+def read_call_entry(tid: int) -> tuple[int, int]:
+    """Return the number and the first argument that the kernel has kept from a call's entry.
+
+    It reports them only in a stop at an entry, and takes the kind of stop from the siginfo_t.
+    """
+    info, size = read_signal_info(tid), _SYSTEM_CALL_INFO.size
+    send_request(Request.SETSIGINFO, tid, 0, _SECCOMP_STOP_INFO)
+    data = _read_data(Request.GET_SYSCALL_INFO, tid, size, size)
+    send_request(Request.SETSIGINFO, tid, 0, info)
+    stop, number, argument = _SYSTEM_CALL_INFO.unpack(data)
+    if stop != CallStop.SECCOMP:
+        raise OSError(f"ptrace does not report the arguments of thread {tid}'s last system call")
+    return number, argument
 
 
 def _read_data(request: Request, tid: int, address: int, size: int) -> bytes:
@@ -126,12 +143,12 @@ def _read_data(request: Request, tid: int, address: int, size: int) -> bytes:
     return bytes(_view[:size])
 
 
-def _read_register_set(tid: int, note: int, max_size: int) -> bytes:
+def read_register_set(tid: int, note: int, max_size: int = _MAX_REGISTER_SET_BYTES) -> bytes:
     _vector[1] = max_size
     send_request(Request.GETREGSET, tid, note, _vector)
     return bytes(_view[: _vector[1]])
 
 
-def _write_register_set(tid: int, note: int, data: bytes) -> None:
+def write_register_set(tid: int, note: int, data: bytes) -> None:
     _view[: len(data)], _vector[1] = data, len(data)
     send_request(Request.SETREGSET, tid, note, _vector)

@@ -6,7 +6,7 @@ import struct
 
 from tideover.support import procfs
 from tideover.support.libc import Call, read_memory
-from tideover.tracing import ptrace
+from tideover.tracing import arch, ptrace
 from tideover.tracing.arch import Registers
 
 _CRITICAL_SECTION_OFFSET = 8  # Of rseq_cs in struct rseq.
@@ -30,7 +30,7 @@ def abort_critical_section(tid: int, registers: Registers) -> Registers:
         start, size, abort_address = _CRITICAL_SECTION.unpack(data)
         if start <= registers.instruction_pointer < start + size:
             registers = registers._replace(instruction_pointer=abort_address)
-            ptrace.write_registers(tid, registers)
+            arch.write_registers(tid, registers)
     return registers
 
 
@@ -56,7 +56,7 @@ class VdsoExit:
 
     def is_finished(self) -> bool:
         """Call once after each step. The steps end outside the vDSO, or when it `is_looping`."""
-        address = ptrace.read_registers(self._tid).instruction_pointer
+        address = arch.read_registers(self._tid).instruction_pointer
         self.is_looping = address in self._visited_addresses
         self._visited_addresses.add(address)
         return self.is_looping or address not in self._addresses

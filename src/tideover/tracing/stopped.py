@@ -62,16 +62,16 @@ class StoppedThread:
 
     def __init__(self, process: "StoppedProcess", tracee: Tracee) -> None:
         self.process, self.tid = process, tracee.tid
-        self.registers = ptrace.read_registers(self.tid)
+        self.registers = arch.read_registers(self.tid)
         self._tracee, self._trees = tracee, process.trees
         self._signal_mask: int | None = None  # The program's, while all signals are blocked.
-        self._extended_state: bytes | None = None  # The program's, after a function call.
+        self._extended_state: bytes | None = None  # The program's, if calls can change it.
         self._has_reached_end = False
         tracee.record_wait(self.registers)
 
     def get_extended_state(self) -> bytes:
         """Return the program's floating-point and vector registers."""
-        return self._extended_state or ptrace.read_extended_state(self.tid)
+        return self._extended_state or arch.read_extended_state(self.tid)
 
     def read_pending_signals(self, is_shared: bool) -> list[bytes]:
         """Return each siginfo_t of the program's in the thread's queue, or in its process's."""
@@ -97,16 +97,16 @@ class StoppedThread:
         self.registers = arch.Registers(
             instruction_pointer=context.instruction_pointer, **context.registers
         )
-        ptrace.write_extended_state(self.tid, context.extended_state)
+        arch.write_extended_state(self.tid, context.extended_state)
         self._extended_state = None
         wait = context.wait
         self._tracee.wait = Wait(wait.deadline_ns, has_restart_block=False) if wait else None
 
     def write_context(self) -> None:
         """Give the program's registers and signal mask back to the thread, for the thaw."""
-        ptrace.write_registers(self.tid, self.registers)
+        arch.write_registers(self.tid, self.registers)
         if self._extended_state is not None:
-            ptrace.write_extended_state(self.tid, self._extended_state)
+            arch.write_extended_state(self.tid, self._extended_state)
         if self._signal_mask is not None:
             ptrace.write_signal_mask(self.tid, self._signal_mask)
 
@@ -122,12 +122,10 @@ class StoppedThread:
 
     def start_table(self, stack_index: int, has_function_calls: bool) -> None:
         """Let the thread execute the table of calls in its process. See `run_batches`."""
-        self._block_signals()
-        if has_function_calls:
-            self._extended_state = self.get_extended_state()
+        self._preserve_context(has_function_calls)
         stack_end = CONTROL_ADDRESSES.stop - stack_index * STACK_BYTES
         registers = self.registers.prepare_batch(CONTROL_ADDRESSES.start, TABLE_ADDRESS, stack_end)
-        ptrace.write_registers(self.tid, registers)
+        arch.write_registers(self.tid, registers)
         self._has_reached_end = False
         ptrace.send_request(Request.CONT, self.tid)
 
@@ -138,7 +136,7 @@ class StoppedThread:
         if self._has_reached_end and status >> 16 == Event.STOP:
             return True
         if not self._has_reached_end and status >> 16 == Event.SECCOMP:
-            self._has_reached_end = ptrace.read_registers(self.tid).call_number == END_CALL
+            self._has_reached_end = arch.read_registers(self.tid).call_number == END_CALL
         if self._has_reached_end:  # As in `run_to_event_stop`.
             self._tracee.interrupt()
         ptrace.send_request(Request.CONT, self.tid)
@@ -190,15 +188,21 @@ class StoppedThread:
             ptrace.write_signal_mask(self.tid, _ALL_BITS)
         return self._signal_mask
 
-    def _run_call_at(self, address: int, number: int, arguments: Sequence[int]) -> int:
+    def _preserve_context(self, has_function_calls: bool) -> None:
+        """Call before the thread runs the tracer's code."""
         self._block_signals()
+        if has_function_calls or not arch.CALLS_KEEP_EXTENDED_STATE:
+            self._extended_state = self.get_extended_state()
+
+    def _run_call_at(self, address: int, number: int, arguments: Sequence[int]) -> int:
+        self._preserve_context(has_function_calls=False)
         registers = self.registers.prepare_call(address, number, (*arguments, *(0,) * 6))
-        ptrace.write_registers(self.tid, registers)
+        arch.write_registers(self.tid, registers)
         while True:
             is_call_stop = self._run_to_stop(Request.SYSCALL) >> 8 == ptrace.SYSTEM_CALL_SIGNAL
             if is_call_stop and ptrace.is_system_call_exit(self.tid):
-                result = ptrace.read_registers(self.tid).result
-                if not -516 <= result <= -512:  # The kernel restarts such a call.
+                result = arch.read_registers(self.tid).result
+                if result not in ptrace.RESTART_RESULTS:
                     break
         self.run_to_event_stop()
         return _check_result(self.tid, number, arguments, result)
@@ -269,7 +273,7 @@ class StoppedProcess:
         self.leader.map_control_area()
         self.write_memory(DATA_ADDRESS, struct.pack("QQ", DATA_ADDRESS + 16, 0) + path + b"\0")
         self.leader.run_system_call(Call.EXECVE, DATA_ADDRESS + 16, DATA_ADDRESS, DATA_ADDRESS + 8)
-        self.leader.registers = ptrace.read_registers(self.pid)
+        self.leader.registers = arch.read_registers(self.pid)
         self.leader.map_control_area()
 
     def terminate(self, wait_status: int) -> None:
@@ -282,7 +286,7 @@ class StoppedProcess:
         self.leader.run_batch(batch)
         address = CONTROL_ADDRESSES.start + arch.BATCH_SYSTEM_CALL_OFFSET
         code = [os.WEXITSTATUS(wait_status)]
-        ptrace.write_registers(
+        arch.write_registers(
             self.pid, self.leader.registers.prepare_call(address, Call.EXIT_GROUP, code)
         )
         if number:

@@ -12,13 +12,12 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from tideover.support.libc import Call
-from tideover.tracing import ptrace, waits
+from tideover.tracing import arch, ptrace, waits
 from tideover.tracing.arch import SYSTEM_CALL_INSTRUCTION, Registers
+from tideover.tracing.ptrace import ERESTART_RESTARTBLOCK, ERESTARTNOINTR, RESTART_RESULTS
 from tideover.tracing.transfers import find_remainder
 
-# The kernel's own results for a call that it restarts unless a handler runs.
-ERESTARTSYS, ERESTARTNOINTR, ERESTARTNOHAND, ERESTART_RESTARTBLOCK = 512, 513, 514, 516
-_INTERRUPTIONS = (errno.EINTR, ERESTARTSYS, ERESTARTNOINTR, ERESTARTNOHAND, ERESTART_RESTARTBLOCK)
+_ALL_SIGNALS = (1 << 64) - 1
 
 
 @dataclass(frozen=True)
@@ -76,14 +75,16 @@ class Tracee:
         self.wait: Wait | None = None
         self.exit_handler: ExitHandler | None = None
         self._substitution: _Substitution | None = None
+        self._deferred_mask: int | None = None  # The program's, after `defer_signals`.
 
     @property
     def needs_exit_stop(self) -> bool:
         return self._substitution is not None or self.exit_handler is not None
 
     @property
-    def is_in_burst(self) -> bool:
-        return time.monotonic() < self.burst_end_time
+    def needs_call_stops(self) -> bool:
+        is_deferring = self._deferred_mask is not None
+        return self.needs_exit_stop or is_deferring or time.monotonic() < self.burst_end_time
 
     def interrupt(self) -> None:
         ptrace.send_request(ptrace.Request.INTERRUPT, self.tid)
@@ -92,10 +93,26 @@ class Tracee:
     def restore_registers(self) -> Registers:
         """Cancel a call that has been prepared but not entered. Return the program's registers."""
         if self._substitution is None:
-            return ptrace.read_registers(self.tid)
+            return arch.read_registers(self.tid)
         registers, self._substitution = self._substitution.registers, None
-        ptrace.write_registers(self.tid, registers)
+        arch.write_registers(self.tid, registers)
         return registers
+
+    def defer_signals(self, registers: Registers) -> None:
+        """At a thaw, block all signals until an interrupted call has been entered again.
+
+        If the registers cannot tell the kernel of the interruption, a handler would not end it.
+        """
+        is_interrupted = registers.call_number >= 0 and registers.result in RESTART_RESULTS
+        if is_interrupted and not arch.REPORTS_INTERRUPTIONS:
+            self._deferred_mask = ptrace.read_signal_mask(self.tid)
+            ptrace.write_signal_mask(self.tid, _ALL_SIGNALS)
+
+    def accept_signals(self) -> None:
+        """Undo `defer_signals`."""
+        if self._deferred_mask is not None:
+            ptrace.write_signal_mask(self.tid, self._deferred_mask)
+            self._deferred_mask = None
 
     def begin_wait(self, registers: Registers) -> None:
         """At the entry of a call with a relative timeout, record its exact deadline."""
@@ -106,7 +123,7 @@ class Tracee:
     def replace_arguments(self, registers: Registers, arguments: tuple[int, ...]) -> None:
         """At the entry of a call, change its arguments until its exit."""
         self._substitution = _Substitution(registers)
-        ptrace.write_registers(self.tid, registers.replace_arguments(arguments))
+        arch.write_registers(self.tid, registers.replace_arguments(arguments))
 
     def record_wait(self, registers: Registers) -> Wait | None:
         """Return the wait that the stop has interrupted, if the kernel cannot restart it alone."""
@@ -117,8 +134,10 @@ class Tracee:
         )
         if is_waiting or (error_number == errno.EINTR and number in waits.SOCKET_TIMEOUT_OPTIONS):
             if self.wait is None:
-                deadline_ns = waits.find_deadline(self.pid, registers, has_started=True)
-                self.wait = Wait(deadline_ns) if is_waiting or deadline_ns is not None else None
+                has_started = arch.REPORTS_INTERRUPTIONS
+                deadline_ns = waits.find_deadline(self.pid, registers, has_started)
+                if is_waiting or deadline_ns is not None:
+                    self.wait = Wait(deadline_ns, has_restart_block=has_started)
         else:
             self.wait = None
         return self.wait
@@ -134,7 +153,7 @@ class Tracee:
 
     def finish_call(self) -> None:
         """At the exit of a call, give its result to the program, or prepare its next part."""
-        registers = ptrace.read_registers(self.tid)
+        registers = arch.read_registers(self.tid)
         result, substitution, handler = registers.result, self._substitution, self.exit_handler
         self._substitution = self.exit_handler = None
         if handler is not None:
@@ -150,17 +169,17 @@ class Tracee:
                 self._prepare_call(registers, registers.call_number, outcome.arguments)
                 return
             result = outcome
-        is_interrupted = -result in _INTERRUPTIONS
+        is_interrupted = result == -errno.EINTR or result in RESTART_RESULTS
         if substitution is not None and substitution.byte_count is not None:
             registers = substitution.registers
             registers = registers._replace(result=registers.result + max(result, 0))
-            ptrace.write_registers(self.tid, registers)
+            arch.write_registers(self.tid, registers)
             if result == substitution.byte_count:
                 self.continue_call(registers)
         elif substitution is not None:
-            ptrace.write_registers(self.tid, substitution.registers._replace(result=result))
+            arch.write_registers(self.tid, substitution.registers._replace(result=result))
         elif result != registers.result:
-            ptrace.write_registers(self.tid, registers._replace(result=result))
+            arch.write_registers(self.tid, registers._replace(result=result))
         elif self.burst_end_time and find_remainder(self.pid, registers):
             is_interrupted = True
         if is_interrupted:
@@ -176,7 +195,7 @@ class Tracee:
             # A socket's timeout is no argument. It starts again, until a stop finds it expired.
             if wait.deadline_ns is not None and time.monotonic_ns() >= wait.deadline_ns:
                 error_number = errno.EINPROGRESS if number == Call.CONNECT else errno.EAGAIN
-                ptrace.write_registers(self.tid, registers._replace(result=-error_number))
+                arch.write_registers(self.tid, registers._replace(result=-error_number))
                 self.wait = None
                 return
         else:
@@ -187,4 +206,4 @@ class Tracee:
 
     def _prepare_call(self, registers: Registers, number: int, arguments: tuple[int, ...]) -> None:
         address = registers.instruction_pointer - len(SYSTEM_CALL_INSTRUCTION)
-        ptrace.write_registers(self.tid, registers.prepare_call(address, number, arguments))
+        arch.write_registers(self.tid, registers.prepare_call(address, number, arguments))

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from tideover.errors import ProgramError, RetryError
 from tideover.support import procfs
 from tideover.support.libc import Call
-from tideover.tracing import kills, ptrace, safe_points
+from tideover.tracing import arch, kills, ptrace, safe_points
 from tideover.tracing.affinity import AFFINITY_CALLS, HiddenAffinities
 from tideover.tracing.arch import BATCH_SYSTEM_CALL_OFFSET, Registers
 from tideover.tracing.batch import CONTROL_ADDRESSES, CallBatch
@@ -148,7 +148,7 @@ class Tracer:
         self._tracees[pid].is_held = True
         process = StoppedProcess(self._trees, [self._tracees[pid]])
         process.leader.run_to_event_stop()
-        process.leader.registers = ptrace.read_registers(pid)
+        process.leader.registers = arch.read_registers(pid)
         process.leader.map_control_area()
         return process
 
@@ -173,8 +173,8 @@ class Tracer:
     def detach_process(self, process: StoppedProcess) -> None:
         """Leave the single-threaded `process`, whose signals are blocked, to `attach_process`."""
         address = CONTROL_ADDRESSES.start + BATCH_SYSTEM_CALL_OFFSET
-        registers = process.leader.registers.prepare_call(address, Call.PAUSE, ())
-        ptrace.write_registers(process.pid, registers)
+        registers = process.leader.registers.prepare_call(address, Call.PPOLL, (0,) * 5)
+        arch.write_registers(process.pid, registers)
         ptrace.send_request(Request.DETACH, process.pid)
         self._forget_thread(process.pid)
 
@@ -381,6 +381,8 @@ class Tracer:
             try:
                 if ptrace.is_system_call_exit(tid):
                     tracee.finish_call()
+                else:
+                    tracee.accept_signals()
             except ProgramError as error:
                 self._refuse_call(tracee, str(error))
             else:
@@ -410,7 +412,9 @@ class Tracer:
         registers = tracee.restore_registers()
         if not self._is_freezing or tracee.pid in self._starting_pids:
             self._continue_program(tracee, registers)
-        elif not tracee.is_group_stopped and (steps := safe_points.begin_vdso_exit(tid, registers)):
+            return
+        tracee.accept_signals()
+        if not tracee.is_group_stopped and (steps := safe_points.begin_vdso_exit(tid, registers)):
             self._vdso_exits[tid] = steps
             if steps.was_trap_ignored:
                 self._trap_ignoring_pids.add(tracee.pid)
@@ -425,7 +429,7 @@ class Tracer:
 
     def _handle_seccomp_stop(self, tracee: Tracee) -> None:
         tid = tracee.tid
-        registers = ptrace.read_registers(tid)
+        registers = arch.read_registers(tid)
         if description := self._policy(tid, registers, ptrace.read_event_message(tid)):
             self._refuse_call(tracee, description)
             return
@@ -489,7 +493,9 @@ class Tracer:
     def _release(self, tracee: Tracee) -> None:
         tracee.is_held = tracee.is_interrupted = False
         with contextlib.suppress(ProcessLookupError):
-            self._continue_program(tracee, ptrace.read_registers(tracee.tid))
+            registers = arch.read_registers(tracee.tid)
+            tracee.defer_signals(registers)
+            self._continue_program(tracee, registers)
 
     def _continue_program(self, tracee: Tracee, registers: Registers) -> None:
         """Resume `tracee` from a PTRACE_EVENT_STOP."""
@@ -500,7 +506,7 @@ class Tracer:
             self._resume(tracee)
 
     def _resume(self, tracee: Tracee, signal_number: int = 0) -> None:
-        request = Request.SYSCALL if tracee.needs_exit_stop or tracee.is_in_burst else Request.CONT
+        request = Request.SYSCALL if tracee.needs_call_stops else Request.CONT
         if tracee.tid in self._vdso_exits:
             request = request if tracee.needs_exit_stop else Request.SINGLESTEP
         elif self._is_freezing and tracee.pid not in self._list_running_pids():

@@ -13,7 +13,14 @@ import threading
 import time
 from pathlib import Path
 
-from steps import check_result, iterate_steps, libc, record_values, run_selected_program
+from steps import (
+    SYS_MEMBARRIER,
+    check_result,
+    iterate_steps,
+    libc,
+    record_values,
+    run_selected_program,
+)
 
 
 def run_identity():
@@ -208,7 +215,7 @@ def run_undumpable():
 
 def run_attributes():
     set_name, set_death_signal, set_slack, set_subreaper, disable_huge_pages = 15, 1, 29, 36, 41
-    membarrier, register_private_expedited, private_expedited = 324, 16, 8
+    register_private_expedited, private_expedited = 16, 8
     os.umask(0o027)
     os.nice(1)
     os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
@@ -223,7 +230,7 @@ def run_attributes():
         (disable_huge_pages, 1),
     ):
         check_result(libc.prctl(option, argument, 0, 0, 0))
-    check_result(libc.syscall(membarrier, register_private_expedited, 0, 0))
+    check_result(libc.syscall(SYS_MEMBARRIER, register_private_expedited, 0, 0))
     child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
     child.stdin.write(b"started\n")
     child.stdout.readline()
@@ -243,7 +250,7 @@ def run_attributes():
             libc.prctl(option, ctypes.byref(word))
             record_values(word.value)
         record_values(os.nice(0), os.sched_getscheduler(0), libc.prctl(set_slack + 1))
-        record_values(libc.syscall(membarrier, private_expedited, 0, 0))
+        record_values(libc.syscall(SYS_MEMBARRIER, private_expedited, 0, 0))
     child.communicate()
 
 

@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 from steps import (
+    SYS_MEMBARRIER,
     check_result,
     compute_digest,
     iterate_steps,
@@ -22,7 +23,7 @@ from steps import (
 # Three parts: data, zeros that were written, and pages that were never touched.
 AREA_ADDRESS, PART_BYTES = 0x2000_0000_0000, 8 << 20
 MAP_FIXED, MADV_PAGEOUT, PR_GET_DUMPABLE, PR_GET_THP_DISABLE = 0x10, 21, 3, 42
-SYS_MEMBARRIER, MEMBARRIER_CMD_PRIVATE_EXPEDITED = 324, 8
+MEMBARRIER_CMD_PRIVATE_EXPEDITED = 8
 IPC_STAT, ATTACHMENT_COUNT_OFFSET = 2, 88
 libc.mmap.restype = libc.shmat.restype = ctypes.c_long
 libc.mmap.argtypes = [ctypes.c_long] * 6

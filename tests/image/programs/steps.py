@@ -5,6 +5,7 @@ import hashlib
 import os
 import sys
 
+SYS_MEMBARRIER = {"x86_64": 324, "aarch64": 283}[os.uname().machine]
 libc = ctypes.CDLL(None, use_errno=True)
 
 

@@ -7,6 +7,12 @@ import select
 import sys
 import traceback
 
+sys.path.append(os.path.abspath(f"{__file__}/../../../../src"))
+from tideover.support.call_numbers import Call
+
+# AArch64 has only the variants with a signal mask.
+EPOLL_WAIT = Call.EPOLL_WAIT if Call.EPOLL_WAIT >= 0 else Call.EPOLL_PWAIT
+
 libc = ctypes.CDLL(None, use_errno=True)
 libc.syscall.restype = ctypes.c_long
 libc.syscall.argtypes = [ctypes.c_long] + [ctypes.c_void_p] * 6

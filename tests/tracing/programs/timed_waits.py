@@ -9,7 +9,7 @@ import struct
 import sys
 import time
 
-from calls import call_kernel, print_value, read_line, start_case
+from calls import EPOLL_WAIT, Call, call_kernel, print_value, read_line, start_case
 
 TIMEOUT_MS = int(sys.argv[1])
 SECONDS, MILLISECONDS = divmod(TIMEOUT_MS, 1000)
@@ -21,19 +21,21 @@ def create_timespec():
 
 def wait_for_events():
     with select.epoll() as poller:
-        return call_kernel(232, poller.fileno(), (ctypes.c_char * 12)(), 1, TIMEOUT_MS)
+        return call_kernel(EPOLL_WAIT, poller.fileno(), (ctypes.c_char * 16)(), 1, TIMEOUT_MS)
 
 
 def wait_for_semaphore():
-    identifier = call_kernel(64, 0, 1, 0o600)
-    return call_kernel(220, identifier, struct.pack("Hhh", 0, -1, 0), 1, create_timespec())
+    identifier = call_kernel(Call.SEMGET, 0, 1, 0o600)
+    return call_kernel(
+        Call.SEMTIMEDOP, identifier, struct.pack("Hhh", 0, -1, 0), 1, create_timespec()
+    )
 
 
 def wait_for_data():
     reader, _writer = socket.socketpair()
     timeout = struct.pack("qq", SECONDS, MILLISECONDS * 1000)
     reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, timeout)
-    return call_kernel(0, reader.fileno(), (ctypes.c_char * 1)(), 1)
+    return call_kernel(Call.READ, reader.fileno(), (ctypes.c_char * 1)(), 1)
 
 
 def measure_wait(function, expected_result):
@@ -48,18 +50,26 @@ def measure_wait(function, expected_result):
 SIGNAL_SET = struct.pack("Q", 1 << signal.SIGUSR2 - 1)
 CASES = {
     "epoll_wait": (wait_for_events, 0),
-    "poll": (lambda: call_kernel(7, None, 0, TIMEOUT_MS), 0),
-    "pselect": (lambda: call_kernel(270, 0, None, None, None, create_timespec()), 0),
-    "nanosleep": (lambda: call_kernel(35, create_timespec()), 0),
-    "clock_nanosleep": (lambda: call_kernel(230, 1, 0, create_timespec(), create_timespec()), 0),
+    "poll": (lambda: call_kernel(Call.POLL, None, 0, TIMEOUT_MS), 0),
+    "pselect": (lambda: call_kernel(Call.PSELECT6, 0, None, None, None, create_timespec()), 0),
+    "nanosleep": (lambda: call_kernel(Call.NANOSLEEP, create_timespec()), 0),
+    "clock_nanosleep": (
+        lambda: call_kernel(Call.CLOCK_NANOSLEEP, 1, 0, create_timespec(), create_timespec()),
+        0,
+    ),
     "futex": (
-        lambda: call_kernel(202, (ctypes.c_int * 1)(), 128, 0, create_timespec()),
+        lambda: call_kernel(Call.FUTEX, (ctypes.c_int * 1)(), 128, 0, create_timespec()),
         -errno.ETIMEDOUT,
     ),
-    "sigtimedwait": (lambda: call_kernel(128, SIGNAL_SET, 0, create_timespec(), 8), -errno.EAGAIN),
+    "sigtimedwait": (
+        lambda: call_kernel(Call.RT_SIGTIMEDWAIT, SIGNAL_SET, 0, create_timespec(), 8),
+        -errno.EAGAIN,
+    ),
     "semtimedop": (wait_for_semaphore, -errno.EAGAIN),
     "read": (wait_for_data, -errno.EAGAIN),
 }
+if Call.POLL < 0:
+    del CASES["poll"]
 
 signal.signal(signal.SIGUSR1, lambda *_: None)
 pids = [
@@ -68,4 +78,4 @@ pids = [
 print_value("started")
 while command := read_line():
     for pid in pids:
-        call_kernel(62, pid, int(command))
+        call_kernel(Call.KILL, pid, int(command))

@@ -6,7 +6,6 @@ reads the steps. So either the rank sees the limit, or the agent sees that it ma
 
 import mmap
 import os
-import threading
 
 from tideover.protocol.steps import (
     CALL_COUNT_INDEX,
@@ -17,6 +16,7 @@ from tideover.protocol.steps import (
     get_stage,
 )
 from tideover.support.libc import create_memory_file
+from tideover.support.memory_order import fence_memory
 
 LIMIT_OFFSET = 0
 # Each rank has its own cache lines, after those of the limit.
@@ -91,13 +91,5 @@ class StepLimit:
         if self.gate_step is not None and stage != Stage.RETURNED:
             limits.append(encode_step(Stage.STEPS if stage else stage, max(1, self.gate_step)))
         previous, self._words[0] = self.word, min(limits)
-        _fence_memory()
+        fence_memory()
         return self.word != previous
-
-
-def _fence_memory() -> None:
-    """The release of a lock and a later acquisition order earlier stores before later loads."""
-    lock = threading.Lock()
-    for _ in range(2):
-        with lock:
-            pass

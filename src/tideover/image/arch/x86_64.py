@@ -10,10 +10,8 @@ from dataclasses import dataclass
 from tideover.image.errors import RestoreError
 from tideover.support.libc import PAGE_SIZE, Call, get_address
 from tideover.tracing.batch import CallBatch
-from tideover.tracing.context import ThreadContext
 from tideover.tracing.stopped import StoppedProcess
 
-ARCHITECTURE = "x86_64"
 USER_END_ADDRESS = 0x7FFF_FFFF_F000
 EPOLL_EVENT = struct.Struct("<IQ")
 INVALID_INSTRUCTION = bytes.fromhex("0f0b")
@@ -53,10 +51,6 @@ class SignalFrame:
     extended_state: bytes
 
 
-def get_stack_pointer(context: ThreadContext) -> int:
-    return context.registers["stack_pointer"]
-
-
 def find_signal_frames(
     process: StoppedProcess, stack: bytes, address: int
 ) -> Iterator[SignalFrame]:
@@ -85,6 +79,10 @@ def convert_frame_state(state: bytes, layout: Layout, template: bytes) -> bytes:
     mask = used_mask | _LEGACY_COMPONENTS
     _SOFTWARE_BYTES.pack_into(result, _SOFTWARE_OFFSET, _FIRST_MAGIC, size + 4, mask, size)
     return bytes(result[:size]) + _SECOND_MAGIC
+
+
+def list_unsupported_features() -> list[str]:
+    return []
 
 
 def is_layout_compatible(layout: Layout) -> bool:

@@ -18,7 +18,7 @@ from tideover.image.errors import RestoreError
 from tideover.image.records import NetworkSocket
 from tideover.image.state import Restoration
 from tideover.support.libc import Call
-from tideover.tracing.tracee import ERESTARTSYS
+from tideover.tracing.ptrace import ERESTARTSYS
 
 _LOOPBACK_ADDRESS = "127.0.0.1"
 _TCP_CLOSE, _TCP_LISTEN = 7, 10

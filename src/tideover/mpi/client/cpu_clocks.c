@@ -14,6 +14,8 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "system_call.h"
+
 #define EXPORTED __attribute__((visibility("default")))
 #define OFFSETS_MARKER 0x31766b636f6c6364
 
@@ -43,14 +45,7 @@ static long call_with_offsets(long number, long first, void *second, Offsets *of
     if (offsets->tid != tid) /* A child of fork has a copy of its parent's. */
         *offsets = (Offsets){.tid = tid};
     long cookie = offsets->cookie;
-    register long address_register __asm__("r10") = (long)offsets;
-    register long marker_register __asm__("r8") = OFFSETS_MARKER;
-    register long cookie_register __asm__("r9") = cookie;
-    /* No later call may find the marker or the cookie in its registers. */
-    __asm__ volatile("syscall; xor %%r8d, %%r8d; xor %%r9d, %%r9d"
-                     : "+a"(number), "+r"(marker_register), "+r"(cookie_register)
-                     : "D"(first), "S"(second), "r"(address_register)
-                     : "rcx", "r11", "memory", "cc");
+    long result = call_system(number, first, (long)second, 0, (long)offsets, OFFSETS_MARKER, cookie);
     if (offsets->cookie != cookie) { /* A signal handler must not use a partial copy. */
         Offsets copy = *offsets;
         *(volatile int64_t *)&cached_offsets.tid = copy.tid = 0;
@@ -58,9 +53,9 @@ static long call_with_offsets(long number, long first, void *second, Offsets *of
         __asm__ volatile("" ::: "memory");
         cached_offsets.tid = tid;
     }
-    if (number >= 0 || number < -4095)
-        return number;
-    errno = -number;
+    if (result >= 0 || result < -4095)
+        return result;
+    errno = -result;
     return -1;
 }
 

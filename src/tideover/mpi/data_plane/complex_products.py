@@ -1,6 +1,6 @@
 """The product of complex numbers as in Annex G of the C standard, which recovers infinities.
 
-Every number is passed by its address. `size` is 4, 8 or 16, for x86's `long double`.
+Every number is passed by its address. `size` is 4, 8 or 16, for `long double`.
 """
 
 from tideover.native.functions import (
@@ -13,11 +13,14 @@ from tideover.native.functions import (
     native,
     subtract_long_doubles,
 )
+from tideover.support.architecture import IS_AARCH64
 from tideover.transport.engine.reductions import Float32Array, Float64Array, UInt8Array
 
 _ADD, _SUBTRACT, _MULTIPLY = range(3)
-_ZERO, _ONE, _INFINITY = 0, 0x3F, 0x7F  # The highest byte of each, in all three formats.
+_ZERO, _ONE, _INFINITY = 0, 0x3F, 0x7F  # The highest byte of each, in all formats.
 _MAX_SIZE = 16
+# x86-64's `long double` has padding, and an explicit integer bit.
+_LONG_DOUBLE_BYTES, _INTEGER_BIT = (16, 0) if IS_AARCH64 else (10, 0x80)
 _FOUR_NUMBERS_SIZE = 4 * _MAX_SIZE
 
 
@@ -56,14 +59,14 @@ def _is_infinite(size: int, number: int) -> bool:
 @native
 def _set_magnitude(size: int, number: int, magnitude: int) -> None:
     """Keep the sign of `number`."""
-    data, last = UInt8Array(number), min(size, 10) - 1
+    data, last = UInt8Array(number), min(size, _LONG_DOUBLE_BYTES) - 1
     sign = data[last] & 0x80
     clear_bytes(number, last)
     data[last] = sign | magnitude
     if magnitude != _ZERO:
         data[last - 1] = 0x80 if size == 4 else 0xF0 if size == 8 else 0xFF
         if size == _MAX_SIZE:
-            data[last - 2] = 0x80  # The explicit integer bit.
+            data[last - 2] = _INTEGER_BIT
 
 
 @native

@@ -13,6 +13,7 @@ from tideover.mpi.hosting.arena import Arena
 from tideover.mpi.hosting.cache import Cache
 from tideover.mpi.hosting.stages import ProcessMemory
 from tideover.mpi.settings import MpiSettings
+from tideover.support.memory_order import fence_weak_memory
 
 MESSAGE = struct.Struct("<4q")
 
@@ -53,12 +54,13 @@ class Process:
             if error.errno not in (errno.ESRCH, errno.EFAULT):
                 raise
             return None
+        fence_weak_memory()  # A thread that has left the engine has written all of its state.
         return client if client.token == self.token else None
 
     def write_client(self, field: str, value: int) -> None:
         """Do nothing if the process has ended."""
         try:
-            if self.read_client() is not None:
+            if self.read_client() is not None:  # Its fence releases the changes of the arena.
                 self.memory.write_word(Client, self.client_address, field, value)
         except ProcessLookupError:
             pass

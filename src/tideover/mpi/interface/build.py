@@ -13,11 +13,13 @@ from pathlib import Path
 
 from tideover.mpi.interface.abi import ABIS, Abi
 from tideover.mpi.interface.generator import generate_source
+from tideover.support.architecture import MACHINE
 
 SELECTOR_NAME = "selector.so"
 DIRECTORY_VARIABLE = "TIDEOVER_MPI_LIBRARIES"
 COMPILE_COMMAND = (
-    *(sys.executable, "-m", "ziglang", "cc", "-target", "x86_64-linux-gnu.2.17", "-mcpu=x86_64"),
+    *(sys.executable, "-m", "ziglang", "cc"),
+    *("-target", f"{MACHINE}-linux-gnu.2.17", "-mcpu=baseline"),
     *("-shared", "-fPIC", "-O2", "-s", "-fvisibility=hidden", "-Wall", "-Werror", "-Wl,-z,now"),
 )
 _PACKAGE_DIRECTORY = Path(__file__).parent
@@ -29,6 +31,7 @@ def build_libraries() -> Path:
     """Return the directory with `SELECTOR_NAME`, and the libraries that it selects from."""
     sources = [*_PACKAGE_DIRECTORY.glob("*.py"), *_PACKAGE_DIRECTORY.parent.glob("*/*.[ch]")]
     digest = hashlib.sha256(b"".join(path.read_bytes() for path in sorted(sources)))
+    digest.update(MACHINE.encode())
     directory = _PACKAGE_DIRECTORY / "build" / digest.hexdigest()[:16]
     if directory.exists():
         return directory

@@ -5,11 +5,18 @@
 #include <stddef.h>
 #include <stdint.h>
 
+#include "../client/system_call.h"
+
 typedef struct { const char *soname, *client, *alias; } Replacement;
 #include "replacements.h"
 
 #define EXPORT __attribute__((visibility("default")))
-enum { SYS_ACCESS = 21, PATH_SIZE = 4096, NAME_SIZE = 64 };
+#ifdef __aarch64__
+enum { SYS_FACCESSAT = 48 };
+#else
+enum { SYS_FACCESSAT = 269 };
+#endif
+enum { AT_FDCWD = -100, PATH_SIZE = 4096, NAME_SIZE = 64 };
 
 static char directory[PATH_SIZE], result[PATH_SIZE + NAME_SIZE];
 
@@ -31,11 +38,7 @@ static char *join_strings(const char *first, const char *second) {
     return result;
 }
 
-static int is_file(const char *path) {
-    long error;
-    __asm__ volatile("syscall" : "=a"(error) : "a"(SYS_ACCESS), "D"(path), "S"(0) : "rcx", "r11", "memory");
-    return !error;
-}
+static int is_file(const char *path) { return !call_system(SYS_FACCESSAT, AT_FDCWD, (long)path, 0, 0, 0, 0); }
 
 __attribute__((constructor)) static void read_directory(int count, char **arguments, char **environment) {
     for (const char *value; *environment; environment++)

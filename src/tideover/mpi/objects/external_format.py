@@ -8,11 +8,13 @@ from tideover.mpi.interface.abi import HANDLES, ErrorClass
 from tideover.mpi.objects.context import Context, check_argument, register_handler
 from tideover.mpi.objects.tables import Datatype
 from tideover.mpi.objects.type_maps import TypeMap
+from tideover.support.architecture import IS_AARCH64
 
 # The types that are narrower than in memory.
 _EXTERNAL_SIZES = {HANDLES["LONG"]: 4, HANDLES["UNSIGNED_LONG"]: 4, HANDLES["WCHAR"]: 2}
 _COMPLEX_HANDLES = {handle for name, handle in HANDLES.items() if "COMPLEX" in name}
-_EXTENDED_ELEMENTS = Element.LONG_DOUBLE, Element.LONG_DOUBLE_COMPLEX
+# AArch64's long double is binary128 itself.
+_EXTENDED_ELEMENTS = () if IS_AARCH64 else (Element.LONG_DOUBLE, Element.LONG_DOUBLE_COMPLEX)
 # The fraction has 63 bits after an explicit integer bit in x86's long double, and 112 in binary128.
 _EXTENDED_BIT_COUNT, _QUADRUPLE_BIT_COUNT = 63, 112
 

@@ -14,6 +14,7 @@ from tideover.native.functions import (
 )
 from tideover.native.structures import (
     Array,
+    Atomic,
     Inline,
     Int32Array,
     Int64Array,
@@ -29,6 +30,10 @@ CLAIMED_ID_COUNT = 256  # By one thread at a time.
 _PREFETCH_DISTANCE = 16
 _TAG_MASK = (1 << 31) - 1
 _ID_MASK = (1 << 32) - 1
+
+
+class Bucket(Array[Atomic[int]]):
+    """A cell publishes the digest of its page id to other threads."""
 
 
 class FlagArray(Array[UInt8]):
@@ -102,8 +107,8 @@ def change_use_count(index: Index, location: int, change: int) -> None:
 
 
 @native
-def get_bucket(index: Index, number: int) -> Int64Array:
-    return Int64Array(index.buckets + 8 * BUCKET_WORDS * (number & index.bucket_mask))
+def get_bucket(index: Index, number: int) -> Bucket:
+    return Bucket(index.buckets + 8 * BUCKET_WORDS * (number & index.bucket_mask))
 
 
 @native

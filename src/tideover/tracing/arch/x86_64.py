@@ -5,16 +5,18 @@ from collections.abc import Sequence
 from typing import NamedTuple, Self
 
 from tideover.support.call_numbers import Call
+from tideover.tracing import ptrace
+from tideover.tracing.arch.words import convert_to_signed
 
-MACHINE = "x86_64"
 AUDIT_ARCHITECTURE = 0xC000003E  # AUDIT_ARCH_X86_64
-EXTENDED_STATE_NOTE = 0x202  # NT_X86_XSTATE
 RED_ZONE_BYTES = 128
 COMPONENT_PERMISSION_CALL = (Call.ARCH_PRCTL, 0x1022)  # ARCH_GET_XCOMP_PERM
 SYSTEM_CALL_INSTRUCTION = b"\x0f\x05"
+REPORTS_INTERRUPTIONS = True
+CALLS_KEEP_EXTENDED_STATE = True
+SIGNAL_RETURN_MARKER: int | None = None
 
-# Executes the 64-byte records (number, 6 arguments, result) at %rbx. A number from 4096 on is the
-# address of a function. Only that uses the stack.
+# The records are at %rbx.
 BATCH_CODE = bytes.fromhex(
     "488b03"  # loop: mov (%rbx), %rax
     "488b7b08"  # mov 8(%rbx), %rdi
@@ -35,6 +37,7 @@ BATCH_CODE = bytes.fromhex(
 )
 BATCH_SYSTEM_CALL_OFFSET = BATCH_CODE.index(SYSTEM_CALL_INSTRUCTION)
 
+_EXTENDED_STATE_NOTE = 0x202  # NT_X86_XSTATE
 _MODE_FLAGS = 0x40500  # Of eflags: alignment checks, descending strings and single steps.
 _LAYOUT = struct.Struct("27q")
 _ARGUMENT_NAMES = ("rdi", "rsi", "rdx", "r10", "r8", "r9")
@@ -71,24 +74,17 @@ class Registers(NamedTuple):
     fs: int
     gs: int
 
-    @classmethod
-    def decode(cls, data: bytes) -> Self:
-        return cls._make(_LAYOUT.unpack(data))
-
-    def encode(self) -> bytes:
-        return _LAYOUT.pack(*self)
-
     @property
     def arguments(self) -> tuple[int, ...]:
         return self.rdi, self.rsi, self.rdx, self.r10, self.r8, self.r9
 
     def get_int_argument(self, index: int) -> int:
         """Return an argument of the type int, of which the kernel ignores the upper half."""
-        return (self.arguments[index] + (1 << 31)) % (1 << 32) - (1 << 31)
+        return convert_to_signed(self.arguments[index], 32)
 
     def replace_arguments(self, arguments: Sequence[int]) -> Self:
         """Return a copy whose first system call arguments are `arguments`."""
-        values = (value - (1 << 64) if value >= 1 << 63 else value for value in arguments)
+        values = map(convert_to_signed, arguments)
         return self._replace(**dict(zip(_ARGUMENT_NAMES, values, strict=False)))
 
     def prepare_call(self, address: int, number: int, arguments: Sequence[int]) -> Self:
@@ -105,3 +101,21 @@ class Registers(NamedTuple):
             stack_pointer=stack_end,
             eflags=self.eflags & ~_MODE_FLAGS,
         )
+
+
+def read_registers(tid: int) -> Registers:
+    data = ptrace.read_register_set(tid, ptrace.GENERAL_REGISTERS_NOTE, _LAYOUT.size)
+    return Registers._make(_LAYOUT.unpack(data))
+
+
+def write_registers(tid: int, registers: Registers) -> None:
+    ptrace.write_register_set(tid, ptrace.GENERAL_REGISTERS_NOTE, _LAYOUT.pack(*registers))
+
+
+def read_extended_state(tid: int) -> bytes:
+    """Return the XSAVE area."""
+    return ptrace.read_register_set(tid, _EXTENDED_STATE_NOTE)
+
+
+def write_extended_state(tid: int, state: bytes) -> None:
+    ptrace.write_register_set(tid, _EXTENDED_STATE_NOTE, state)
