@@ -6,6 +6,9 @@ python -m benchmarks.soak stencil --count 300     the same for the stencil
 python -m benchmarks.soak veros --count 300       the same for Veros's ACC set-up
 python -m benchmarks.soak squeeze                 8 of 64 nodes of the scaled lab are reclaimed
 python -m benchmarks.soak endurance               1,500 checkpoints and 200 replacements
+
+`--shards N` divides the faults of the first four commands, and the cores, among N parallel jobs
+with consecutive seeds.
 """
 
 import argparse
@@ -15,9 +18,12 @@ import json
 import math
 import os
 import random
+import re
 import shutil
 import signal
 import statistics
+import subprocess
+import sys
 import tempfile
 import time
 from collections import Counter, defaultdict
@@ -59,6 +65,7 @@ PHASE_SELECTORS = {
     "commit": [],
     "store_flush": [],
     "takeover": ["takeover_source", "takeover_target"],
+    "switch": ["takeover_source", "takeover_target"],
     "restore": ["restore_source"],
 }
 FAULTS_PER_BURST = 6
@@ -364,6 +371,29 @@ def run_endurance(job, arguments):
         print(f"{name}: {values}")
 
 
+def run_shards(arguments):
+    """Run this command once for each shard, print all reports, and return the exit code."""
+    cores, shard_count = sorted(os.sched_getaffinity(0)), arguments.shards
+    shards, injected_count, failed_seeds = [], 0, []
+    with contextlib.ExitStack() as stack:
+        for index in range(shard_count):
+            seed, output = arguments.seed + index, stack.enter_context(tempfile.TemporaryFile("w+"))
+            command = [sys.executable, "-m", "benchmarks.soak", *sys.argv[1:], "--shards=1"]
+            command += [f"--seed={seed}", f"--count={math.ceil(arguments.count / shard_count)}"]
+            process = subprocess.Popen(command, stdout=output, stderr=subprocess.STDOUT)
+            os.sched_setaffinity(process.pid, cores[index % len(cores) :: shard_count])
+            shards.append((seed, process, output))
+        for seed, process, output in shards:
+            if process.wait():
+                failed_seeds.append(seed)
+            output.seek(0)
+            text = output.read()
+            injected_count += sum(map(int, re.findall(r"^injected (\d+) faults", text, re.M)))
+            print(f"== seed {seed}: exit code {process.returncode}\n{text}", flush=True)
+    print(f"{shard_count} shards injected {injected_count} faults; failed seeds: {failed_seeds}")
+    return bool(failed_seeds)
+
+
 def parse_arguments():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -372,7 +402,9 @@ def parse_arguments():
 
     def add_command(name, function, **defaults):
         command = commands.add_parser(name)
-        command.set_defaults(function=function)
+        command.set_defaults(function=function, shards=1)
+        if "count" in defaults:
+            defaults["shards"] = 1
         for option, default in defaults.items():
             flag = f"--{option.replace('_', '-')}"
             command.add_argument(flag, type=type(default), default=default, help="%(default)s")
@@ -405,6 +437,8 @@ def parse_arguments():
 
 def main():
     arguments = parse_arguments()
+    if arguments.shards > 1:
+        return run_shards(arguments)
     root = Path(tempfile.mkdtemp(prefix="tideover-soak-"))
     (root / "launch").mkdir()
     job = FaultDriver(root / "launch", root)
@@ -412,7 +446,8 @@ def main():
     with contextlib.closing(job):
         arguments.function(job, arguments)
     shutil.rmtree(root)
+    return 0
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

@@ -70,7 +70,7 @@ class FaultInjector(Observer):
         trace_seconds = (time.monotonic() - self._start_time) * self._time_scale
         # After a delay the phase may be over, and its nodes are still the ones to select.
         transfers = self._transfers
-        if phase.phase in ("takeover", "restore"):
+        if phase.phase in ("takeover", "switch", "restore"):
             transfers = dataclasses.replace(transfers)
         for index, fault in list(self._untriggered.items()):
             is_due = fault.trigger == phase.phase and fault.time_s <= trace_seconds
