@@ -33,7 +33,7 @@ import psutil
 
 from benchmarks.scaled_lab import NOTICE_SECONDS, PIECE_BYTES, ScaledLab
 from tests.harness import builds, gated_jobs
-from tests.harness.commands import assert_equal_files, read_files
+from tests.harness.commands import TIMEOUT_SECONDS, assert_equal_files, read_files
 from tests.harness.workload import FaultDriver, Workload
 from tests.veros.test_faults import ACC, run_references
 from tideover.protocol import history
@@ -209,7 +209,7 @@ def run_faults(job, arguments):
     )
     run_until(job, seconds)
     job.release()
-    job.launcher.wait()
+    job.launcher.wait(TIMEOUT_SECONDS + 4 * seconds)  # The faults may have left most steps to do.
     print_faults(job, events)
     print_summary(job.verify())
 
