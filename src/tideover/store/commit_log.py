@@ -13,6 +13,8 @@ LOG_PREFIX = "log/"
 
 _READ_ERRORS = (ConfigurationError, CorruptDataError)
 _decoder = msgspec.json.Decoder(Record)
+# By job id: where this process last found the tail. A joining node reads it through several logs.
+_tail_index_hints: dict[str | None, int] = {}
 
 
 class JobDeletedError(ConfigurationError):
@@ -81,6 +83,10 @@ class CommitLog:
             return None
         tail = self._known_tail or first
         filled_index, stride = tail.index, 1
+        if (hint := _tail_index_hints.get(self._job_id, 0)) > filled_index and self._is_filled(
+            hint
+        ):
+            filled_index = hint
         while self._is_filled(filled_index + stride):
             filled_index += stride
             stride *= 2
@@ -91,7 +97,7 @@ class CommitLog:
         if filled_index != tail.index:
             tail = self.read(filled_index) or tail
             self._store.sync_keys([self._get_key(tail.index)])
-        self._known_tail = tail
+        self._known_tail, _tail_index_hints[self._job_id] = tail, tail.index
         return tail
 
     def is_tail(self, index: int) -> bool:

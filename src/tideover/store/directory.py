@@ -389,8 +389,9 @@ class DirectoryStore(Store):
     def _get_path(self, key: str) -> Path:
         validate_key(key)
         path = self.root / key
-        for ancestor in self._get_ancestors(path):
-            if os.path.islink(ancestor):
+        ancestor = str(self.root)
+        for name in key.split("/"):
+            if os.path.islink(ancestor := f"{ancestor}/{name}"):
                 raise InvalidKeyError(f"invalid store key {key!r}: {ancestor} is a symbolic link")
         return path
 

@@ -3,7 +3,10 @@
 import asyncio
 import contextlib
 import functools
+import itertools
+import math
 import os
+import random
 import signal
 import socket
 import sys
@@ -20,7 +23,7 @@ from tideover.agent.logs.line_writer import LineWriter, write_all
 from tideover.agent.logs.log_recorder import LogRecorder
 from tideover.connections.framing import encode_frame, receive_frame_blocking
 from tideover.errors import StoreError
-from tideover.protocol.history import AnyEntry, Entry, Phase, PhaseStarted
+from tideover.protocol.history import AnyEntry, CoordinatorStarted, Entry, Phase, PhaseStarted
 from tideover.protocol.records import JobDescription
 from tideover.protocol.status import JobStatus
 from tideover.store.base import Store
@@ -29,6 +32,8 @@ from tideover.support.tasks import run_in_thread
 from tideover.support.ticks import wait_for_tick
 
 EVENT_FLUSH_SECONDS = 1.0
+# In a larger job the nodes take turns, but for the coordinator, to limit the store's load.
+MAX_WRITERS_PER_FLUSH = 16
 MAX_LINE_BATCH_BYTES = 1 << 20
 LINES_OVERHEAD_BYTES = 64
 
@@ -163,6 +168,7 @@ class StandaloneReporter:
 
     def __init__(self, store: Store, node_id: str, job: JobDescription) -> None:
         self._writer = EventLogWriter(store, node_id, job.job_id)
+        self._ticks_per_flush = math.ceil(job.group_count / MAX_WRITERS_PER_FLUSH)
         self._logs = LogRecorder(store, job.job_id, job.group_count)
         self.logs: LogRecorder | None = self._logs
         self._output = LineWriter(functools.partial(write_all, sys.stdout.fileno()))
@@ -171,6 +177,8 @@ class StandaloneReporter:
 
     def record(self, entry: AnyEntry) -> None:
         self._writer.add(entry)
+        if isinstance(entry, CoordinatorStarted):
+            self._ticks_per_flush = 1
         self._logs.handle_entry(entry)
         if description := describe_entry(entry):
             self._messages.add(f"tideover: {description}\n".encode(errors="backslashreplace"))
@@ -208,9 +216,9 @@ class StandaloneReporter:
             self._messages.close()
 
     async def _flush_events_periodically(self) -> None:
-        while True:
+        for tick_index in itertools.count(random.randrange(self._ticks_per_flush)):
             await wait_for_tick(EVENT_FLUSH_SECONDS)
-            if self._writer.is_flush_due:
+            if tick_index % self._ticks_per_flush == 0 and self._writer.is_flush_due:
                 await self._flush_events()
 
     async def _merge_events_periodically(self) -> None:

@@ -9,11 +9,12 @@ import time
 import uuid
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from email.utils import formatdate
 from functools import partial
+from io import FileIO
 from pathlib import Path
 from typing import TypeVar
 from urllib.parse import quote, unquote
@@ -83,6 +84,7 @@ class RequestHandler:
         self._request = request
         self._is_small = True
         self._signature = ""
+        self._pending_check: Callable[[], None] | None = None
         self._streamed_response: web.StreamResponse | None = None
 
     async def respond(self) -> web.StreamResponse:
@@ -163,7 +165,7 @@ class RequestHandler:
         if (request.method, key) == ("PUT", CREATE_JOB_KEY):
             await self._run(bucket.create_root)
             return web.Response(headers={"ETag": '"0"'})
-        await self._run(bucket.check_root)
+        self._pending_check = bucket.check_root
 
         match request.method:
             case "GET" if not key and request.query.get("list-type") == "2":
@@ -190,13 +192,20 @@ class RequestHandler:
         raise RequestError(501, "NotImplemented", f"this {request.method} is not supported")
 
     async def _get_object(self, bucket: Bucket, key: str) -> web.StreamResponse:
-        file = await self._run(lambda: bucket.open_object(key))
-        if file is None:
-            raise RequestError(404, "NoSuchKey", f"{key!r} does not exist")
+        def open_object() -> tuple[FileIO, os.stat_result, str, bytes]:
+            """A small object is read and closed at once: each call of `_run` costs 0.1 ms."""
+            if (file := bucket.open_object(key)) is None:
+                raise RequestError(404, "NoSuchKey", f"{key!r} does not exist")
+            with ExitStack() as stack:
+                stack.enter_context(file)
+                status, identity = os.fstat(file.fileno()), get_file_identity(file)
+                if status.st_size <= SMALL_OBJECT_SIZE:
+                    return file, status, identity, file.readall()
+                stack.pop_all()
+                return file, status, identity, b""
+
+        file, status, identity, content = await self._run(open_object)
         try:
-            status, identity = await self._run(
-                lambda: (os.fstat(file.fileno()), get_file_identity(file))
-            )
             response = web.StreamResponse(
                 headers={
                     "ETag": get_etag(status),
@@ -215,7 +224,10 @@ class RequestHandler:
             await response.prepare(self._request)
             while offset < end:
                 block_size = min(end - offset, _DISK_BLOCK_SIZE)
-                block = await self._run(partial(os.pread, file.fileno(), block_size, offset))
+                if file.closed:
+                    block = content[offset:end]
+                else:
+                    block = await self._run(partial(os.pread, file.fileno(), block_size, offset))
                 if not block:
                     raise StoreError(f"{key!r} was truncated while it was read")
                 offset += len(block)
@@ -228,10 +240,15 @@ class RequestHandler:
                     view = view[len(quantum) :]
             return response
         finally:
-            await self._run(file.close)
+            if not file.closed:
+                await self._run(file.close)
 
     async def _put_object(self, bucket: Bucket, key: str) -> web.Response:
         is_exclusive = "If-None-Match" in self._request.headers
+        if (size := self._request.content_length) is not None and size <= SMALL_OBJECT_SIZE:
+            chunks = [chunk async for block in self._receive_blocks() for chunk in block]
+            etag = await self._run(lambda: self._write_object(bucket, key, chunks, is_exclusive))
+            return web.Response(headers={"ETag": etag})
         file = await self._run(bucket.store.create_staged_file)
         try:
             await self._receive_file(BodyWriter(file))
@@ -241,6 +258,21 @@ class RequestHandler:
         finally:
             await self._run(file.discard)
         return web.Response(headers={"ETag": etag})
+
+    def _write_object(
+        self, bucket: Bucket, key: str, chunks: list[bytes], is_exclusive: bool
+    ) -> str:
+        """Do all blocking work for a small object, and return its ETag."""
+        if is_exclusive:
+            self._check_repetition()
+            bucket.check_absent(key)
+        with bucket.store.create_staged_file() as file:
+            writer = BodyWriter(file)
+            writer.write(chunks)
+            writer.finish(self._get_signed_digest())
+            self._check_available()
+            self._check_repetition()
+            return bucket.install_file(file.path, key, is_exclusive=is_exclusive)
 
     async def _copy_object(self, bucket: Bucket, job_name: str, key: str) -> web.Response:
         source_job_name, source_key = _split_path(self._request.headers["x-amz-copy-source"])
@@ -342,8 +374,15 @@ class RequestHandler:
 
     async def _run(self, function: Callable[[], _Result]) -> _Result:
         """Call `function` in a thread. If cancelled, wait for it: it may be using a descriptor."""
+        check, self._pending_check = self._pending_check, None
+
+        def check_and_call() -> _Result:
+            if check:
+                check()
+            return function()
+
         executor = self._state.small_executor if self._is_small else self._state.bulk_executor
-        future = asyncio.get_running_loop().run_in_executor(executor, function)
+        future = asyncio.get_running_loop().run_in_executor(executor, check_and_call)
         try:
             return await asyncio.shield(future)
         except asyncio.CancelledError:

@@ -84,6 +84,14 @@ class Bucket:
             self._wait_until_synced([key])
         return file
 
+    def check_absent(self, key: str) -> None:
+        """Raise if `key` durably exists. That spares a late `create` the write of its body."""
+        if (file := self.open_object(key)) is not None:
+            with file:
+                os.fsync(file.fileno())
+            self.store.sync_keys([key])  # An earlier server may have died before its sync.
+            raise RequestError(412, "PreconditionFailed", f"{key!r} exists")
+
     def install_file(self, staged_path: Path, key: str, *, is_exclusive: bool = False) -> str:
         """Durably store a synced file as `key`, and return its ETag."""
         store, key = self._resolve(key)
