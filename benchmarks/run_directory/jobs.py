@@ -69,20 +69,21 @@ def report_event(job, label):
     print(f"  {label}: {seconds:.2f} s; ranks paused {sum(map(float, pauses)):.2f} s", flush=True)
 
 
-def print_memory(job):
+def list_resident_mebibytes(job):
+    """Return the sizes of the six largest processes."""
     sizes = [0]
     for process in job.launcher.list_processes():
         with contextlib.suppress(psutil.Error):
             sizes.append(process.memory_info().rss >> 20)
-    print(f"  the largest processes: {sorted(sizes)[:-7:-1]} MiB", flush=True)
+    return sorted(sizes)[:-7:-1]
 
 
 def run_events(job, start_job):
     """The ranks have finished their workloads, and wait in short steps."""
     for label in ("first checkpoint, flushed", "next checkpoint, flushed"):
         with report_event(job, label):
-            job.run_command("checkpoint")
-    print_memory(job)
+            job.start_command("checkpoint").process.wait()
+    print(f"  the largest processes: {list_resident_mebibytes(job)} MiB", flush=True)
     for count in (1, 2, 3):
         status = job.wait_for_status(lambda status: any(not node.ranks for node in status.nodes))
         with report_event(job, "takeover"):
@@ -118,9 +119,15 @@ def run_job(options, executable, root):
             run_events(job, lambda: job.start(*arguments, prefix=prefix))
         start_time = time.monotonic()
         job.store.put("inbox/STOP", b"")
+        peak_mebibytes = 0
+        while not job.launcher.has_exited():
+            peak_mebibytes = max(peak_mebibytes, *list_resident_mebibytes(job))
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                job.launcher.process.wait(2)
         if job.launcher.process.wait():
             raise SystemExit(job.launcher.stderr)
-        print(f"  finish: {time.monotonic() - start_time:.2f} s", flush=True)
+        seconds = time.monotonic() - start_time
+        print(f"  finish: {seconds:.2f} s; the largest process: {peak_mebibytes} MiB", flush=True)
         digest = compute_tree_digest(job.output_path)
     shutil.rmtree(root)
     return digest

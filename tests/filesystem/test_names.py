@@ -300,7 +300,8 @@ def test_manifest_has_each_name_of_each_changed_file(job):
 
 
 def test_snapshot_of_many_files_costs_what_changed(job):
-    job[0].run("for index in range(1000): os.close(os.open(str(index), os.O_CREAT))")
+    # A group's share of the names depends on the directory's path, and has about 20,000 bytes.
+    job[0].run("for index in range(2000): os.close(os.open(str(index), os.O_CREAT))")
     before = job.take_checkpoint()
     job[1].run("Path('5').write_text('x')")
     for old, new in zip(before, job.take_checkpoint(), strict=True):

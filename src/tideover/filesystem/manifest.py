@@ -20,8 +20,10 @@ from tideover.filesystem.tables import Table, TableSet
 
 __all__ = ["STRIPE_BYTES", "PublishedFile", "list_published_files"]
 
+_NO_STRIPES: dict[int, int] = {}
 
-class PublishedFile(msgspec.Struct, frozen=True):
+
+class PublishedFile(msgspec.Struct, frozen=True, gc=False):
     """One name of a regular file, a symbolic link or a directory.
 
     Stripe `index` is in the content of `inode` on `stripe_groups.get(index, home_group)`. If
@@ -130,6 +132,6 @@ def list_published_files(
                     record.mtime_ns,
                     record.link_target,
                     group,
-                    stripes.get(inode, {}),
+                    stripes.get(inode, _NO_STRIPES),
                     None if record.has_content else record.host_path,
                 )

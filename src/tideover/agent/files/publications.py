@@ -183,10 +183,12 @@ class FilePublications:
     def _write_files(self, checkpoint_id: str, guard: Callable[[], bool]) -> None:
         store, start_seconds = self._context.store, time.thread_time()
         tree = self._read_tree(f"{self._running_prefix}/{checkpoint_id}")
-        cpu_seconds = time.thread_time() - start_seconds
-        self._next_running_time = time.monotonic() + cpu_seconds / MAX_CPU_SHARE
-        if tree is not None:
-            self._running_publisher.publish(tree, guard)
+        try:
+            if tree is not None:
+                self._running_publisher.publish(tree, guard)
+        finally:
+            cpu_seconds = time.thread_time() - start_seconds
+            self._next_running_time = time.monotonic() + cpu_seconds / MAX_CPU_SHARE
         for name in store.list_directories(self._running_prefix):
             if parse_epoch(name) <= parse_epoch(checkpoint_id):
                 store.delete_prefix(f"{self._running_prefix}/{name}")

@@ -11,6 +11,7 @@ from tideover.store.verified_reads import repeat_failed_read
 
 # A server's upload and a publication often have the same chunk at the same time.
 _upload_locks = [threading.Lock() for _ in range(256)]
+_upload_counts = [0] * 256  # Of the uploads that have ended under each lock.
 
 
 def compute_digest(data: Bytes) -> bytes:
@@ -33,12 +34,13 @@ def verify_chunk(digest: bytes, data: Bytes | None, source: str) -> None:
 
 def upload_chunk(store: Store, digest: bytes, data: Bytes, consume: Callable[[int], None]) -> None:
     """Make a verified chunk durable. `consume` is called with its size before a transfer."""
-    key = get_chunk_key(digest)
+    key, upload_count = get_chunk_key(digest), _upload_counts[digest[0]]
     if store.get_size(key) != len(data):
         consume(len(data))  # It may sleep, so the lock is not held.
         with _upload_locks[digest[0]]:
-            if store.get_size(key) != len(data):
+            if upload_count == _upload_counts[digest[0]] or store.get_size(key) != len(data):
                 store.put(key, data)
+                _upload_counts[digest[0]] += 1
                 return
     store.sync_keys([key])
 

@@ -1,5 +1,6 @@
 """The groups' manifests in the store. A file's name and its stripes can be on any groups."""
 
+import itertools
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -14,6 +15,7 @@ from tideover.store.base import Store
 
 THREAD_COUNT = 8
 LOOKAHEAD_COUNT = 4
+MAX_QUEUED_COUNT = 4096  # A queued call takes 2 KB.
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -28,8 +30,11 @@ class CombinedManifests(msgspec.Struct, frozen=True):
 
 def map_in_threads(function: Callable[[Item], Result], items: Iterable[Item]) -> list[Result]:
     """Return the result for each item. An exception cancels the calls that have not started."""
+    results, remaining = list[Result](), iter(items)
     with ThreadPoolExecutor(THREAD_COUNT, "tideover-files") as executor:
-        return list(executor.map(function, items))
+        while batch := list(itertools.islice(remaining, MAX_QUEUED_COUNT)):
+            results += executor.map(function, batch)
+    return results
 
 
 def map_ahead(function: Callable[[Item], Result], items: Sequence[Item]) -> Iterator[Result]:

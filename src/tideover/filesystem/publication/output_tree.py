@@ -155,11 +155,29 @@ class FileContents:
         return OutputFile(file.size, parts, compute_digest(msgspec.msgpack.encode(parts)))
 
 
+class _OutputFiles(Mapping[str, OutputFile]):
+    """Describes a file at each access, since a group publishes only its share of them."""
+
+    def __init__(self, contents: FileContents, sources: dict[str, PublishedFile]) -> None:
+        self._contents, self._sources = contents, sources
+
+    def __getitem__(self, path: str) -> OutputFile:
+        return self._contents.describe_file(self._sources[path])
+
+    def __contains__(self, path: object) -> bool:
+        return path in self._sources
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._sources)
+
+    def __len__(self) -> int:
+        return len(self._sources)
+
+
 class OutputTree(FileContents):
     """The files as `output/` has them.
 
     Attributes:
-        files: By their path below `output/`.
         omitted_links: The absolute paths of the symbolic links that `files` lacks.
     """
 
@@ -173,7 +191,10 @@ class OutputTree(FileContents):
     ) -> None:
         super().__init__(store, settings, manifests, known_segments, consume)
         sources, self.omitted_links = resolve_links(self.list_files(), self._inputs.find_status)
-        self.files = {
-            name: self.describe_file(sources[path])
-            for name, path in assign_output_paths(sources, settings).items()
-        }
+        paths = assign_output_paths(sources, settings)
+        self._sources = {name: sources[path] for name, path in paths.items()}
+
+    @property
+    def files(self) -> Mapping[str, OutputFile]:
+        """The files by their path below `output/`."""
+        return _OutputFiles(self, self._sources)

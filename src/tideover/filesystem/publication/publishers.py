@@ -147,21 +147,29 @@ class FinalPublisher:
         store, paths = self._store, select_share(self._tree.files, group, group_count)
         check_guard(self._guard)
         store.fence_guarded_writes(self._output_id)
-        self._remove_surplus_files(paths, group, group_count)
+        stored_paths = self._remove_surplus_files(paths, group, group_count)
         append_receipt(store, self._job_id, dict.fromkeys(paths - self._completed_paths, ANNOUNCED))
-        map_in_threads(self._write_file, sorted(paths - self._completed_paths))
+        map_in_threads(
+            lambda path: self._write_file(path, may_exist=path in stored_paths),
+            sorted(paths - self._completed_paths),
+        )
         store.sync_keys(map(get_output_key, paths))  # A file's earlier writer may not have.
         # S3 may have applied a stale completion after the first delete.
         self._remove_surplus_files(paths, group, group_count)
 
-    def _write_file(self, path: str) -> None:
+    def _write_file(self, path: str, *, may_exist: bool) -> None:
         key, file = get_output_key(path), self._tree.files[path]
-        write_final_file(self._store, self._tree, key, file, self._output_id, self._guard)
+        if not (may_exist and self._tree.is_stored(key, file)):
+            write_final_file(self._store, self._tree, key, file, self._output_id, self._guard)
         self._completed_paths.add(path)
 
-    def _remove_surplus_files(self, own_paths: set[str], group: int, group_count: int) -> None:
-        """A file without a receipt may be the user's, so it is moved and not deleted."""
-        surplus = list_output_paths(self._store) - self._tree.files.keys()
+    def _remove_surplus_files(self, own_paths: set[str], group: int, group_count: int) -> set[str]:
+        """Return those of `own_paths` that exist.
+
+        A file without a receipt may be the user's, so it is moved and not deleted.
+        """
+        stored_paths = list_output_paths(self._store)
+        surplus = stored_paths.difference(self._tree.files)
         surplus = select_share(surplus, group, group_count) | select_clashes(surplus, own_paths)
         receipts = read_receipts(self._store, self._job_id) if surplus else {}
 
@@ -179,19 +187,19 @@ class FinalPublisher:
                 self._store.delete(key)
 
         map_in_threads(remove_file, surplus)
+        return stored_paths & own_paths
 
 
 def write_final_file(
     store: Store, contents: FileContents, key: str, file: OutputFile, output_id: str, guard: Guard
 ) -> None:
-    """Write `file` of the output commit `output_id` to `key`, unless that has the same bytes."""
-    if not contents.is_stored(key, file):
-        parts = contents.read_file(file)
-        if not store.put_guarded(key, parts, guard, output_id=output_id, byte_count=file.size):
-            check_guard(guard)
-            raise StoreError(f"cannot write {key!r}: another node's request conflicts with it")
-        if (size := store.get_size(key)) != file.size:
-            raise StoreError(f"{key!r} has the size {size} after a write of {file.size} bytes")
+    """Write `file` of the output commit `output_id` to `key`."""
+    parts = contents.read_file(file)
+    if not store.put_guarded(key, parts, guard, output_id=output_id, byte_count=file.size):
+        check_guard(guard)
+        raise StoreError(f"cannot write {key!r}: another node's request conflicts with it")
+    if (size := store.get_size(key)) != file.size:
+        raise StoreError(f"{key!r} has the size {size} after a write of {file.size} bytes")
 
 
 def check_guard(guard: Guard) -> None:

@@ -73,7 +73,8 @@ def publish_temporary_files(
         try:
             if files_by_key[key] is not file:
                 raise InvalidKeyError(f"another file has the key {key!r} too")
-            write_final_file(store, contents, key, contents.describe_file(file), output_id, guard)
+            if not contents.is_stored(key, output_file := contents.describe_file(file)):
+                write_final_file(store, contents, key, output_file, output_id, guard)
             stored_keys.add(key)
         except (InvalidKeyError, ProgramError) as error:  # Or the host's file below it has changed.
             errors.append(f"the temporary file {os.fsdecode(file.path)!a} is not stored: {error}")

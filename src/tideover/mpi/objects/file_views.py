@@ -1,5 +1,6 @@
 """Maps positions in a file's view to byte ranges of the file."""
 
+import itertools
 from collections.abc import Iterator
 
 from tideover.mpi.objects.tables import FileView
@@ -12,27 +13,30 @@ def _iterate_runs(view: FileView, position: int) -> Iterator[tuple[int, int]]:
     if len(runs) == 1 and filetype.size == filetype.extent:
         yield view.displacement + runs[0][0] + position * view.etype.size, 2**63
     tile, skipped_size = divmod(position * view.etype.size, filetype.size)
-    while True:
+    tile_offsets = itertools.count(view.displacement + tile * filetype.extent, filetype.extent)
+    offset = next(tile_offsets)
+    for start, size in runs:
+        if skipped_size < size:
+            yield offset + start + skipped_size, size - skipped_size
+        skipped_size = max(skipped_size - size, 0)
+    for offset in tile_offsets:
         for start, size in runs:
-            if skipped_size < size:
-                offset = view.displacement + tile * filetype.extent + start
-                yield offset + skipped_size, size - skipped_size
-            skipped_size = max(skipped_size - size, 0)
-        tile += 1
+            yield offset + start, size
 
 
 def list_ranges(view: FileView, position: int, byte_count: int) -> list[int]:
     """Return the offset and the size of each range of the next `byte_count` bytes, in one list."""
     ranges: list[int] = []
-    runs = _iterate_runs(view, position)
-    while byte_count:
-        offset, size = next(runs)
-        size = min(size, byte_count)
-        if ranges and ranges[-2] + ranges[-1] == offset:
+    end = None
+    for offset, size in _iterate_runs(view, position) if byte_count else ():
+        if offset == end:
             ranges[-1] += size
         else:
             ranges += offset, size
-        byte_count -= size
+        end = offset + size
+        if (byte_count := byte_count - size) <= 0:
+            ranges[-1] += byte_count
+            break
     return ranges
 
 
