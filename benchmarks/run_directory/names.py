@@ -10,63 +10,13 @@ from collections import Counter
 from pathlib import Path
 
 from tests.filesystem.harness import Job
-from tests.filesystem.memory_storage import MemoryContents, PlainHost
-from tideover.filesystem.context import ServerContext
-from tideover.filesystem.directories import Directories
-from tideover.filesystem.file_data import FileData
-from tideover.filesystem.inodes import Inodes
-from tideover.filesystem.kernel_inodes import KernelInodes
-from tideover.filesystem.layout import Layout
-from tideover.filesystem.namespace import Namespace, get_anchor_attributes
-from tideover.filesystem.page_caches import PageCaches
-from tideover.filesystem.records import STRIPE_BYTES, Placement
-from tideover.filesystem.tables import TableSet
+from tests.filesystem.unmounted import start_groups
+from tideover.filesystem.records import STRIPE_BYTES
 
 
-class Group:
-    """Stands in for `Peers`. `calls` counts the job's calls by source and target."""
-
-    is_isolated = False
-
-    def __init__(self, index, group_count, groups, calls, layout, host):
-        self._index, self._groups, self._calls, self._services = index, groups, calls, {}
-        tables, self.kernel = TableSet(), KernelInodes(get_anchor_attributes(layout.root))
-        for anchor in layout.anchors.values():
-            self.kernel.add_lookup(get_anchor_attributes(anchor))
-        parts = tables, None, self, None, self.kernel, host, MemoryContents({})
-        context = ServerContext(Placement(index, group_count), layout, *parts, False, False)
-        self.inodes = Inodes(context)
-        self.directories = Directories(context, self.inodes)
-        self.namespace = Namespace(context, self.inodes, self.directories)
-        self.data = FileData(
-            context, self.inodes, self.directories, PageCaches(context, self.inodes)
-        )
-
-    def register_service(self, service):
-        self._services[type(service)] = service
-
-    async def call(self, group, method, *arguments):
-        if group != self._index:
-            self._calls[self._index, group] += 1
-        service = self._groups[group]._services[type(method.__self__)]
-        return await method.__func__(service, *arguments)
-
-    async def look_up(self, inode, *names):
-        """Walk a path as the kernel does. Return its inode, or None."""
-        for name in names:
-            if (attributes := await self.namespace.look_up((inode, name))) is None:
-                return None
-            self.kernel[inode := attributes.inode].attributes = attributes
-        return inode
-
-
-async def run_operations(job, group_count, rank_count):
-    settings, groups, calls, connections = job.get_settings(0), [], Counter(), set()
-    layout, host = Layout(settings), PlainHost(job.launch_directory, ())
-    for index in range(group_count):
-        groups.append(Group(index, group_count, groups, calls, layout, host))
-        await groups[-1].inodes.add_anchor_records()
-    root = next(key for key, item in layout.anchors.items() if item.name[1] == b"launch")
+async def run_operations(job, rank_count):
+    calls, connections = Counter(), set()
+    groups, root = await start_groups(job, calls)
     run = (await groups[0].namespace.create((root, b"run"), stat.S_IFDIR | 0o755))[0].inode
     shared = (await groups[0].namespace.create((root, b"shared"), stat.S_IFREG | 0o644))[0].inode
 
@@ -79,7 +29,7 @@ async def run_operations(job, group_count, rank_count):
             await group.look_up(root, b"shared")
         await group.data.write(shared, rank // rank_count * STRIPE_BYTES, b"x", is_mapped=False)
 
-    all_count = group_count * rank_count
+    all_count = job.group_count * rank_count
     for label, count, operation in (
         ("each rank creates run/RANK", all_count, create_file),
         ("each opens it", all_count, lambda group, rank: group.look_up(root, b"run", b"%d" % rank)),
@@ -114,4 +64,4 @@ def count_calls(options):
     with tempfile.TemporaryDirectory() as directory:
         job = Job(Path(directory).resolve(), options.groups)
         (job.launch_directory / "input").touch()
-        asyncio.run(run_operations(job, options.groups, options.ranks_per_group))
+        asyncio.run(run_operations(job, options.ranks_per_group))
