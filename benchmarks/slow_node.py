@@ -20,7 +20,7 @@ from tideover.store.location import open_store
 PROGRAM = Path(__file__).with_name("programs") / "weighted_steps.py"
 TIDEOVER = Path(sys.executable).with_name("tideover")
 LOAD_DELAY_SECONDS = 15
-STATUS_DELAY_SECONDS = 55
+STATUS_DELAY_SECONDS = 60
 # The weight of rank 1, whether the nodes share their CPUs, and the busy processes on node 1's.
 CASES = {"slow": (1, False, 2), "uneven": (3, False, 0), "shared": (1, True, 6)}
 
@@ -35,7 +35,9 @@ def run_case(name, directory, step_count):
 
         def start_process(index, *words):
             words = ("taskset", "-c", cpu_lists[index], *words)
-            process = stack.enter_context(subprocess.Popen(words, **keywords))
+            process = stack.enter_context(
+                subprocess.Popen(words, start_new_session=True, **keywords)
+            )
             stack.callback(process.kill)
             return process
 
