@@ -1,3 +1,4 @@
+import asyncio
 import contextlib
 import itertools
 from contextlib import nullcontext
@@ -11,11 +12,12 @@ from tideover.agent.startup.cpu_features import RECIPROCAL_KEY
 from tideover.agent.startup.runs import join_run
 from tideover.errors import ConfigurationError
 from tideover.launcher import preparation
+from tideover.launcher.event_recorder import EventRecorder
 from tideover.launcher.preparation import discard_idle_job, find_next_node_index, prepare_job
 from tideover.protocol.history import NodeStarted
 from tideover.protocol.records import Commit, Leader, Outcome
 from tideover.store.commit_log import CommitLog
-from tideover.store.event_log import EventLogWriter
+from tideover.store.event_log import EventLogWriter, read_events
 from tideover.store.keys import STAGING_DIRECTORY_NAME
 
 
@@ -151,6 +153,17 @@ def test_abandoned_run_is_closed_and_its_node_ids_are_not_reused(settings):
         writer.add(NodeStarted(node_id=node_id, pid=1, failure_domain="", max_loss_seconds=1))
     writer.flush()
     assert find_next_node_index(store, tail) == 13
+
+
+def test_resume_finds_the_next_node_index_without_the_event_log(settings, monkeypatch):
+    store, tail = prepare_job(settings)
+    recorder = EventRecorder(store, print)
+    for node_id in ("node-12", "node-3", "host-99"):
+        recorder.handle_entry(NodeStarted(1, "", 1, node_id=node_id))
+    asyncio.run(recorder.flush())
+    monkeypatch.delattr(preparation, "iterate_events")
+    assert find_next_node_index(store, tail) == 13
+    assert len(read_events(store)) == 3
 
 
 def test_other_cpu_features_are_listed(settings):

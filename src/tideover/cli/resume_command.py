@@ -6,7 +6,6 @@ import shlex
 import sys
 
 from tideover.cli.configuration import list_option_variables
-from tideover.cli.program_options import locate_stdin
 from tideover.sandbox.environment import create_rank_environment
 
 # Stands for the text of each `--...-command`, which may hold any secret.
@@ -20,6 +19,8 @@ def format_resume_command(program_word_count: int, run_id: str | None = None) ->
     The last `program_word_count` words are the program and its arguments. An agent's variables
     are left out, since some of them describe its machine.
     """
+    from tideover.cli.program_options import locate_stdin  # It imports the whole runtime.
+
     name, *words = sys.argv[1:] or [""]
     program_index = len(words) - program_word_count
     words = _hide_credentials(words)

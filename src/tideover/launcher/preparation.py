@@ -16,10 +16,10 @@ from tideover.agent.startup.upgrade import upgrade_job
 from tideover.archive.released.jobs import is_released_job
 from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.filesystem.inputs.changes import list_changed_inputs
-from tideover.launcher.deletion import LAUNCHED_NODE_ID, discard_job, get_deletion_silence
+from tideover.launcher.deletion import discard_job, get_deletion_silence
+from tideover.launcher.event_recorder import LAST_NODE_KEY, get_subject_id, list_node_indices
 from tideover.launcher.job_lock import JobLock, JobRunningError, create_running_error, lock_job
 from tideover.launcher.settings import ClusterSettings
-from tideover.protocol.history import NodeKilled
 from tideover.protocol.records import JobDescription, Outcome, Record
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog, JobDeletedError
@@ -152,7 +152,7 @@ def find_next_node_index(store: Store, tail: Record) -> int:
     node_ids = {tail.leader.node_id} if tail.leader else set()
     for commit in (*tail.commits, *tail.revoked):
         node_ids.update(*commit.holders)
-    for entry in iterate_events(store, skips_corrupt=True):
-        node_ids.add(entry.member_id if isinstance(entry, NodeKilled) else entry.node_id)
-    matches = (LAUNCHED_NODE_ID.fullmatch(node_id) for node_id in node_ids)
-    return max((int(match[1]) + 1 for match in matches if match), default=0)
+    indices = list_node_indices([(store.get(LAST_NODE_KEY) or b"").decode(errors="replace")])
+    if not indices:  # Only agents or an earlier release have run the job.
+        node_ids.update(map(get_subject_id, iterate_events(store, skips_corrupt=True)))
+    return max(indices + list_node_indices(node_ids), default=-1) + 1
