@@ -45,6 +45,17 @@ def test_batches_are_merged_by_time_and_repeats_are_dropped(log_store):
     assert read_lines(log_store, shows_repeats=True).count("[rank 0] a") == 2
 
 
+@pytest.mark.parametrize("max_minute_count", [1, 100])
+def test_start_time_selects_the_same_lines_by_either_listing(
+    log_store, monkeypatch, max_minute_count
+):
+    monkeypatch.setattr(rank_logs, "MAX_LISTED_MINUTE_COUNT", max_minute_count)
+    for minute in range(4):
+        monkeypatch.setattr(rank_logs, "time", types.SimpleNamespace(time=lambda m=minute: 60 * m))
+        write_batch(log_store, OutputLines(60 * minute, 0, 0, minute, [b"%d" % minute]))
+    assert read_lines(log_store, (), 120) == ["[rank 0] 2", "[rank 0] 3"]
+
+
 def test_only_the_first_marker_of_a_rerun_resets_the_filter(log_store):
     marker_texts = [f"{rank_logs.RERUN_MARKER_PREFIX}{index}" for index in (3, 3, 6)]
     write_batch(log_store, OutputLines(1, 0, 7, 0, [b"first"]))

@@ -85,7 +85,8 @@ def show_logs(
             last_lines.extend(io.BytesIO(formatter.format_partial_lines()))
         if len(last_lines) == tail or window_start == start_time:
             break
-        minute_count *= 4
+        # A rank that has been silent for an hour may have printed only at the job's start.
+        minute_count = 4 * minute_count if last_lines or minute_count < 60 else sys.maxsize
     with open(sys.stdout.fileno(), "wb", closefd=False) as output:
         output.writelines(last_lines)
         records = reader.read_new_records() if tail is None else ()

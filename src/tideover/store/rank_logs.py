@@ -36,6 +36,8 @@ USUAL_CLOCK_SKEW_SECONDS = 60.0
 MAX_CLOCK_SKEW_SECONDS = 1800.0
 WIDE_LISTING_PERIOD_SECONDS = 30.0
 READER_THREAD_COUNT = 16
+# Each minute takes a request. Beyond this many, and a quarter of all, the whole log is listed.
+MAX_LISTED_MINUTE_COUNT = 200
 # The commit log's index follows it in the marker that precedes a rerun of a `--restart-from` job.
 RERUN_MARKER_PREFIX = "the imported job starts again after record "
 _RECORD_OVERHEAD_BYTES = 32
@@ -213,15 +215,21 @@ class RankLogReader:
 
     def _list_keys(self, now: float, first_minute: int, *, is_wide: bool) -> list[str]:
         if self._listed_at is None and not self._start_time:
-            # A directory is listed in any order, so one listing can miss both sides of a merge.
-            return self._store.list_keys(self._prefix) + self._store.list_keys(self._prefix)
+            return self._list_all_keys()
         if self._listed_at is None or is_wide:
-            minutes = sorted(_list_minutes(self._store, self._prefix))
-            minutes = [minute for minute in minutes if minute >= first_minute]
+            all_minutes = sorted(_list_minutes(self._store, self._prefix))
+            minutes = [minute for minute in all_minutes if minute >= first_minute]
+            if len(minutes) > max(MAX_LISTED_MINUTE_COUNT, len(all_minutes) // 4):
+                names = set(map(str, minutes))
+                return [key for key in self._list_all_keys() if key.split("/")[-2] in names]
         else:
             first_minute = _get_minute(self._listed_at - USUAL_CLOCK_SKEW_SECONDS)
             minutes = list(range(first_minute, _get_minute(now + USUAL_CLOCK_SKEW_SECONDS) + 1))
         return [key for item in minutes for key in self._store.list_keys(f"{self._prefix}/{item}")]
+
+    def _list_all_keys(self) -> list[str]:
+        """A directory is listed in any order, so one listing can miss both sides of a merge."""
+        return self._store.list_keys(self._prefix) + self._store.list_keys(self._prefix)
 
     def _read_objects(self, keys: dict[str, str]) -> Generator[LogRecord, None, str | None]:
         """`keys` are by name. Stop at the first object that is gone, and return its name."""

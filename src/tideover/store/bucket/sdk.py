@@ -1,5 +1,6 @@
 """Requests through botocore, for what obstore lacks: single parts, versions, checked listings."""
 
+import contextlib
 import io
 import itertools
 import math
@@ -10,7 +11,8 @@ import ssl
 import threading
 import time
 from dataclasses import dataclass
-from typing import Any
+from datetime import datetime
+from typing import Any, cast
 
 from tideover.store.base import Bytes
 from tideover.store.bucket.credentials import Credentials
@@ -151,6 +153,8 @@ class SdkClient:
         session._credentials = self._credentials  # botocore has no public setter for an object.
         # Waiting for `100 Continue` would add a round trip to each part.
         session.unregister("before-call.s3", add_expect_header)
+        parsers = session.get_component("response_parser_factory")
+        parsers.set_parser_defaults(timestamp_parser=_parse_timestamp)
         config = Config(
             connect_timeout=self._limits.timeout_seconds,
             read_timeout=self._limits.timeout_seconds,
@@ -174,6 +178,16 @@ class SdkClient:
         if self._limits.has_rate_limit:
             _register_rate_limiter(client)
         return client
+
+
+def _parse_timestamp(text: str) -> datetime:
+    """botocore's general parser takes most of the time of a listing, whose times are ISO 8601."""
+    from botocore.utils import parse_timestamp
+
+    with contextlib.suppress(ValueError):
+        if (value := datetime.fromisoformat(text)).tzinfo:
+            return value
+    return cast(datetime, parse_timestamp(text))
 
 
 def _check_listing(http_response: Any, **_: object) -> None:
