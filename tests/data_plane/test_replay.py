@@ -17,9 +17,9 @@ SHADOW_RANKS = (2, 3)
 
 
 class ShadowedJob(contextlib.ExitStack):
-    def __init__(self, round_count, capacity_bytes):
+    def __init__(self, round_count, capacity_bytes, program=PROGRAM):
         super().__init__()
-        command = [sys.executable, PROGRAM, round_count]
+        command = [sys.executable, program, round_count]
         self.shadow = self._start_job(command)
         self.replica = self.shadow.services[1]
         self.replica.drop_connections({0})
@@ -79,6 +79,15 @@ def test_shadow_gets_the_last_records_of_an_original_that_makes_no_further_call(
         job.wait_until(job.has_equal_outputs)
         assert job.read_outputs(job.shadow)[0]
         assert not job.replica.is_replay_finished()
+
+
+def test_shadow_follows_its_original_through_races_that_it_decides_otherwise():
+    with ShadowedJob(10**6, 1 << 28, PROGRAM.with_name("racing_rounds.py")) as job:
+        job.start_shadow()
+        job.original.set_limit(40)
+        job.wait_until(lambda: job.original.get_steps() == [40] * 4)
+        job.wait_until(job.has_equal_outputs)
+        assert job.read_outputs(job.shadow)[0].count("\n") >= 30
 
 
 @pytest.mark.parametrize("capacity_bytes", [1 << 13, 1 << 21])

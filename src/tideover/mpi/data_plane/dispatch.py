@@ -68,7 +68,7 @@ from tideover.mpi.data_plane.reductions import (
     prepare_reduction,
     reduce_locally,
 )
-from tideover.mpi.data_plane.replay import consume_mark, is_marked, stop_in_call
+from tideover.mpi.data_plane.replay import consume_mark, is_marked, skip_mark, stop_in_call
 from tideover.mpi.data_plane.requests import (
     begin_collective,
     finish_orphans,
@@ -160,7 +160,7 @@ def _continue_shadowed_call(plane: Plane, call: Call, route: Route) -> int:
         wait = Wait(allocate_on_stack(_WAIT_SIZE))
         wait.idle_start_time, wait.is_draining, wait.is_expected = 0, False, True
         notify_sleepers(plane)
-        while not plane.replay.mark_time:
+        while not (plane.replay.mark_time or plane.replay.skipped_count):
             if plane.client.is_parked:
                 call.stage = RETURN_STAGE
                 return ENTER_AGAIN
@@ -351,6 +351,8 @@ def _wait_for_call(plane: Plane, call: Call, route: Route, is_resumed: bool) -> 
         if not has_waited:
             has_waited = True
             notify_sleepers(plane)
+        if plane.replay and call.request and call.stage == WAIT_STAGE:
+            skip_mark(plane.replay, get_request(plane, call.request))
         advance_wait(plane, call, wait)
         plane.error, plane.error_communicator = 0, constants.COMM_SELF  # Another thread's.
     if action != ENTER_AGAIN and (has_waited or is_resumed):

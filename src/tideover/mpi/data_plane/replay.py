@@ -1,7 +1,8 @@
 """A shadow's replay of the records of `transport.engine.receive_log`.
 
 The records are passed on in their order, up to the next mark. A marked call returns only by
-consuming a mark. So a shadow is never ahead of its original, and gets no message earlier.
+consuming a mark. So a shadow is never ahead of its original, and gets no message earlier, unless a
+wildcard has matched another message than in the original.
 """
 
 from errno import EAGAIN, EINTR
@@ -10,7 +11,7 @@ from socket import MSG_DONTWAIT
 from tideover.mpi.data_plane import constants
 from tideover.mpi.data_plane.client import Call
 from tideover.mpi.data_plane.control import ask_supervisor, send_report
-from tideover.mpi.data_plane.state import Plane, Replay, Route
+from tideover.mpi.data_plane.state import Plane, Replay, Request, Route
 from tideover.native import libc
 from tideover.native.functions import copy_bytes, native
 from tideover.native.structures import Int64Array
@@ -75,7 +76,20 @@ def replay_records(plane: Plane) -> bool:
 
 
 @native
+def skip_mark(replay: Replay, request: Request) -> None:
+    """Read past the next mark if the rest of the message that `request` has matched follows it."""
+    receive = request.receive
+    is_partial = receive != 0 and not receive.is_complete and receive.link != 0
+    if replay.mark_time and is_partial and not receive.link.ring:
+        replay.mark_time = 0
+        replay.skipped_count += 1
+
+
+@native
 def consume_mark(replay: Replay) -> None:
+    if replay.skipped_count:
+        replay.skipped_count -= 1
+        return
     replay.lag = libc.get_nanoseconds() - replay.clock_offset - replay.mark_time
     replay.mark_time, replay.has_lag = 0, True
 

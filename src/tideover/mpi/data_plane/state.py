@@ -167,6 +167,7 @@ class Replay(Structure):
         start: With `end`, the unparsed part of `buffer`.
         remaining_size: The bytes of `peer_rank` that the current record still has.
         mark_time: That of the mark that is parsed and not consumed, or 0.
+        skipped_count: The earlier marks that are not consumed.
         clock_offset: This rank's clock minus the original's.
         lag: How long after the original the rank has consumed its last mark.
         has_requested: It has asked for more records since the last ones arrived.
@@ -179,6 +180,7 @@ class Replay(Structure):
     peer_rank: int
     remaining_size: int
     mark_time: int
+    skipped_count: int
     clock_offset: int
     lag: int
     has_lag: bool

@@ -135,14 +135,27 @@ def _execute_message(plane: Plane, window: Window, message: Message) -> None:
 
 
 @native
-def _is_lock_available(window: Window, kind: int) -> bool:
-    """MPI_Win_lock_all never waits for a waiting writer, since it may hold other ranks' locks."""
+def _is_lock_available(plane: Plane, window: Window, kind: int) -> bool:
+    """MPI_Win_lock_all never waits for a waiting writer, since it may hold other ranks' locks.
+
+    A shadow grants every lock: its log has the unlocks in the order of its original's grants.
+    """
+    if plane.replay:
+        return kind != states.GRANT_MESSAGE
     state = window.state
     if kind == states.EXCLUSIVE_LOCK_MESSAGE and state.holder_count:
         state.has_waiting_writer = 1
     elif state.holder_count > 0:
         return kind == states.LOCK_ALL_MESSAGE or not state.has_waiting_writer
     return state.holder_count == 0
+
+
+@native
+def _is_executable(window: Window, message: Message) -> bool:
+    """Return False for a lock request, and for a grant that a shadow has yet to request."""
+    if message.kind == states.GRANT_MESSAGE:
+        return get_target(window, message.origin).access == states.AWAITS_LOCK
+    return message.kind < states.SHARED_LOCK_MESSAGE
 
 
 @native
@@ -164,10 +177,10 @@ def _scan_messages(plane: Plane, selects_lock: bool) -> Operation:
         while operation:
             window, message = _find_window(plane, operation), Message(operation.address)
             next_operation = operation.next
-            if window and message.kind < states.SHARED_LOCK_MESSAGE:
+            if window and _is_executable(window, message):
                 _execute_message(plane, window, message)
                 discard_message(plane.engine, operation)
-            elif window and selects_lock and _is_lock_available(window, message.kind):
+            elif window and selects_lock and _is_lock_available(plane, window, message.kind):
                 oldest = oldest if oldest and oldest.order < operation.order else operation
             operation = next_operation
         peer = peer.next
