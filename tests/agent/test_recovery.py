@@ -70,6 +70,6 @@ def test_preloading_starts_no_thread():
 def test_transfer_time_is_that_of_the_largest_held_bundle():
     cache = SimpleNamespace(bundles={("id", 0): None, ("id", 1): None})
     transfers = Transfers(SimpleNamespace(cache=cache))
-    for group, seconds in [(0, 2.5), (0, 1.9), (1, 0.1), (1, 0.1), (1, 0.1), (2, 9.0)]:
-        transfers._samples_by_group[group].append(seconds)
+    transfers._bundle_bytes = {0: 190, 1: 10, 2: 900}
+    transfers._rates += [500, 20, 100, 76]  # The first is no longer recent.
     assert transfers.transfer_seconds == 1.9

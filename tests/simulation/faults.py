@@ -103,6 +103,11 @@ class FaultInjector:
                 if host.id != self._coordinator_id
                 and any(instance.generation for instance in host.instances.values())
             ],
+            "unwarned": [
+                host.id
+                for host in hosts
+                if not host.is_warned and any(item.generation for item in host.instances.values())
+            ],
             "owner": [host.id for host in hosts if host.instances],
             "spare": [host.id for host in hosts if not host.instances],
             "source": self._source_ids,

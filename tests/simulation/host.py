@@ -92,6 +92,8 @@ class Host:
     def deliver(self, event):
         self.world.trace(self.id, event)
         self.machine.handle(event, self.world.now + self._monotonic_offset)
+        if isinstance(event, events.Noticed) and self._has_grown():
+            self._submit_sample()
         if not self._is_poll_scheduled:
             self._is_poll_scheduled = True
             self.call_later(self.world.network.draw_delay() / 2, self._poll)
@@ -111,12 +113,14 @@ class Host:
     def finish_capture(self, event, bundle):
         key = (bundle.checkpoint_id, bundle.group)
         self.cache[key] = bundle
+        if self.world.highest_step < self.world.scenario.allocation_iteration:
+            self.world.small_ids.add(bundle.checkpoint_id)
         self.deliver(event)
         self.call_later(self.world.draw(0.02), self._report_digest, key)
 
     def start_pull(self, instance_id, source, key, has_predicted, finish):
         """Call `finish` with the bundle, or with None. Only the missing pages cross the link."""
-        share = MISPREDICTED_SHARE if has_predicted else self._get_missing_share(key[1])
+        share = MISPREDICTED_SHARE if has_predicted else self._get_missing_share(key)
         deadline = self.world.now + self.world.parameters.failure_timeout_seconds
         delay, self._pull_callbacks[instance_id] = self._get_transfer_delay(source, share), finish
         arguments = (self.world.hosts[source.node_id], key, deadline)
@@ -140,7 +144,21 @@ class Host:
         if key in self.cache:
             self.deliver(events.BundleReady(key, self.cache[key].digest))
 
+    def _has_grown(self):
+        agent, world = self.machine.agent, self.world
+        is_allocated = world.highest_step >= world.scenario.allocation_iteration
+        is_outgrown = is_allocated and agent.directive.committed_id in world.small_ids
+        return is_outgrown and agent.is_departing and bool(self.instances)
+
     def _tick(self):
+        self._submit_sample()
+        self._poll()
+        now = self.world.now + self._monotonic_offset
+        if self.world.random.random() < 0.1 and (status := self.machine.get_status(now)):
+            self.world.invariants.check_status(status)
+        self.call_later(self.world.scenario.poll_seconds, self._tick)
+
+    def _submit_sample(self):
         progress = tuple(item.get_progress() for item in self.instances.values() if item.is_alive)
         now = self.world.now + self._monotonic_offset
         is_failing = self.read_only_count and (
@@ -153,11 +171,12 @@ class Host:
         if self._upload_flows:
             seconds = self._project_upload_seconds()
             measurements = msgspec.structs.replace(measurements, upload_seconds=seconds)
+        if self._has_grown():
+            seconds = self.inbound.get_bundle_seconds()
+            measurements = msgspec.structs.replace(
+                measurements, transfer_seconds=seconds, has_grown=True
+            )
         self.machine.handle(events.Sampled(progress, measurements, failure_count), now)
-        self._poll()
-        if self.world.random.random() < 0.1 and (status := self.machine.get_status(now)):
-            self.world.invariants.check_status(status)
-        self.call_later(self.world.scenario.poll_seconds, self._tick)
 
     def _project_upload_seconds(self):
         self._upload_flows = {
@@ -322,7 +341,7 @@ class Host:
         return link, self.world.store.bandwidth
 
     def _start_fetch(self, order):
-        share = self._get_missing_share(order.key[1])
+        share = self._get_missing_share(order.key)
         delay = self._get_transfer_delay(order.source, share)
         deadline = self.world.now + self.world.parameters.failure_timeout_seconds
         self._start_operation("fetch", order.key, delay, self._fetch, order, deadline, share=share)
@@ -340,9 +359,10 @@ class Host:
         is_path_slow = (source_id, self.id) in scenario.slow_paths
         return (*links, Link(lambda: seconds)) if is_path_slow else links
 
-    def _get_missing_share(self, group):
-        has_copy = any(key[1] == group for key in self.cache)
-        return self.world.scenario.changed_share if has_copy else 1.0
+    def _get_missing_share(self, key):
+        world = self.world
+        has_copy = any(item[1] == key[1] and item[0] not in world.small_ids for item in self.cache)
+        return world.get_size_share(key[0]) * (world.scenario.changed_share if has_copy else 1.0)
 
     def _pull(self, instance_id, source, key, deadline):
         is_reachable = self.world.network.can_exchange(self.id, source.id) and source.is_alive
@@ -380,7 +400,8 @@ class Host:
             self.cache[key] = bundle
             self._measurements = msgspec.structs.replace(
                 self._measurements,
-                transfer_seconds=self.inbound.get_bundle_seconds(),
+                transfer_seconds=self.world.get_size_share(key[0])
+                * self.inbound.get_bundle_seconds(),
                 capture_seconds=self.world.scenario.capture_seconds,
             )
             self.deliver(events.BundleReady(key, bundle.digest))

@@ -42,7 +42,7 @@ class Instance:
         self.obstructed_until = self._blocked_at = 0.0
         self._limit, self._cut_id, self._frozen_at, self._position = NO_LIMIT, None, None, None
         self._is_paused = self._may_return = self._is_approaching = False
-        self._computing_since = None
+        self._computing_since = self._load_order = None
         # Raising one of these cancels the timers of the program, of a cut, or of a load.
         self._serials = dict.fromkeys(("program", "cut", "load"), 0)
         self._report(events.InstanceReady(self.id))
@@ -233,7 +233,7 @@ class Instance:
         self._serials["load"] += 1
         self._end_cut(is_held=True)
         self.links.detach()
-        self.is_loading, self.position = True, None
+        self.is_loading, self.position, self._load_order = True, None, order
         if order.source is None:
             self._start_restore(host.cache[key], key in host.corrupt_keys)
         else:
@@ -248,7 +248,8 @@ class Instance:
 
     def _start_restore(self, bundle, is_corrupt):
         if not self._host.is_sandbox_stuck:
-            seconds = self._world.draw(self._world.scenario.capture_seconds)
+            scenario = self._world.scenario
+            seconds = self._world.draw(scenario.load_seconds or scenario.capture_seconds)
             self._call_later("load", seconds, self._finish_load, bundle, is_corrupt)
 
     def _wait_for_store(self, kind, callback, *arguments):
@@ -267,12 +268,25 @@ class Instance:
             self._host.deliver(events.LoadFailed(self.id, "output", "injected corruption"))
         elif is_corrupt:
             self._host.deliver(events.LoadFailed(self.id, "bundle", "injected corruption"))
+        elif self._is_address_refused(bundle):
+            self._host.deliver(events.LoadFailed(self.id, "address", "the address is in use"))
         else:
             interrupted_step, self.image = get_step(self.image.word), bundle.image.create_copy()
             self.position, self.is_hung, self._omitted_message = bundle.checkpoint_id, False, None
             self._host.deliver(
                 events.LoadDone(self.id, bundle.step, interrupted_step, bundle.digest)
             )
+
+    def _is_address_refused(self, bundle):
+        if not self._world.scenario.has_host_address or bundle.image.point == "unlaunched":
+            return False
+        instances = (
+            item for host in self._world.hosts.values() for item in host.instances.values()
+        )
+        is_in_use = any(
+            item is not self and item.is_alive and item.group == self.group for item in instances
+        )
+        return self._load_order.is_precopy or (self._load_order.is_standby and is_in_use)
 
     def _suspend(self):
         """Cancel the program's timers. `_run` sets them again."""

@@ -31,6 +31,8 @@ TAKEOVER_FAULT_KINDS = (
     "divergence", "obstacle", "rank_crash", "corrupt_cache", "slow_link", "store_outage", "stop",
     "lost_message", "save_request",
 )  # fmt: skip
+# The seeds from this one on also have more takeovers at once, late allocations and host addresses.
+FIRST_OVERLAP_SEED = 60_000_000
 FAULT_KINDS = (
     "reclaim",
     "reclaim",
@@ -89,7 +91,8 @@ class Scenario:
     `slow_node_ids` takes `slow_link_factor` times as long, and so does one on `slow_paths`, each a
     source and a target, or None for any. With `is_open_ended`, the job goes on
     past `step_count` until the faults have stopped and it has converged. With
-    `has_output_files`, a load and the ranks' exit need the store.
+    `has_output_files`, a load and the ranks' exit need the store. Before `allocation_iteration` a
+    bundle is small. With `has_host_address`, no two instances of a group can have an image at once.
     """
 
     seed: int = 0
@@ -103,6 +106,7 @@ class Scenario:
     step_seconds: float = 0.4
     setup_seconds: float = 0.3
     capture_seconds: float = 0.02
+    load_seconds: float | None = None  # By default, that of a capture.
     transfer_seconds: float = 0.2
     changed_share: float = 1.0  # Of the pages, between any two bundles of a group.
     catch_up_rate: float = 0.3  # The fall of a shadow's lag in one second.
@@ -125,6 +129,8 @@ class Scenario:
     free_memory_bytes: int = 0
     cache_bundle_count: float = math.inf
     has_output_files: bool = False
+    allocation_iteration: int = 0
+    has_host_address: bool = False
     settings: dict = field(default_factory=dict)
     faults: tuple[Fault, ...] = ()
     forbidden_counts: tuple[str, ...] = ()
@@ -183,6 +189,8 @@ def generate_scenario(seed):
     Three seeds in 23 also have a user's operations, every third job is open-ended, and every
     seventh skips its final flush.
     """
+    if seed >= FIRST_OVERLAP_SEED:
+        return _generate_overlaps(seed)
     if seed >= FIRST_TAKEOVER_SEED:
         return _generate_takeovers(seed)
     if seed >= FIRST_SLOW_COMMIT_SEED:
@@ -250,6 +258,26 @@ def _generate_takeovers(seed):
         settings={"checkpoint_interval_seconds": choose([None, None, 3.0])},
         faults=tuple(faults),
         forbidden_counts=LOSS_COUNTS if is_lossless else (),
+    )
+
+
+def _generate_overlaps(seed):
+    generator, scenario = random.Random(f"overlaps {seed}"), _generate_takeovers(seed)
+    choose, uniform, first = generator.choice, generator.uniform, scenario.faults[0]
+    faults = [
+        Fault(first.time + uniform(0, 12), "reclaim", "follower", first.duration)
+        for _ in range(choose([0, 1, 3]))
+    ]
+    if not scenario.forbidden_counts and generator.random() < 0.2:
+        faults.append(Fault(first.time, "deadlock", "source", trigger=choose(TAKEOVER_TRIGGERS)))
+    return replace(
+        scenario,
+        group_count=scenario.group_count + len(faults),
+        spare_count=scenario.spare_count + len(faults),
+        capture_seconds=choose([0.02, 0.1]),
+        allocation_iteration=choose([0, 0, 3]),
+        has_host_address=generator.random() < 0.25,
+        faults=(*scenario.faults, *faults),
     )
 
 

@@ -12,6 +12,7 @@ import pytest
 from tests.simulation.run import run_scenario
 from tests.simulation.scenarios import (
     FIRST_LINK_SEED,
+    FIRST_OVERLAP_SEED,
     FIRST_PARTIAL_FAULT_SEED,
     FIRST_TAKEOVER_SEED,
     Scenario,
@@ -29,6 +30,7 @@ BATCH_SIZE = 20
         FIRST_PARTIAL_FAULT_SEED,
         FIRST_PARTIAL_FAULT_SEED + BATCH_SIZE,
         FIRST_TAKEOVER_SEED,
+        FIRST_OVERLAP_SEED,
     ],
 )
 def test_batch_of_seeds(first_seed):

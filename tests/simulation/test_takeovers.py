@@ -1,10 +1,14 @@
 """Takeovers that overlap with each other, or with a loss. `node-3` is the spare of three nodes."""
 
+from collections import Counter
+from dataclasses import replace
+
 import pytest
 
 from tests.simulation import mutations
+from tests.simulation.fleets import create_fleet
 from tests.simulation.invariants import InvariantError
-from tests.simulation.run import list_counts, run_seeds, select_entries
+from tests.simulation.run import list_counts, run_scenario, run_seeds, select_entries
 from tests.simulation.scenarios import LOSS_COUNTS, TAKEOVER_TRIGGERS, Fault
 from tideover.analysis.summary import summarize
 from tideover.protocol import history
@@ -40,6 +44,12 @@ def measure_stall(world):
 
 def list_held_groups(world):
     return [entry.group for entry in select_entries(world, history.Captured) if entry.is_hold]
+
+
+def measure_delay(world, entry_type, predicate=lambda entry: True):
+    """Return the seconds from the notice until the first such entry."""
+    (notice,) = select_entries(world, history.NoticeReceived)
+    return next(filter(predicate, select_entries(world, entry_type))).time - notice.time
 
 
 def list_methods(world):
@@ -155,3 +165,49 @@ def test_slow_links_of_other_nodes_do_not_prevent_a_shadow():
     for world in run_long_transfers(*faults, slow_node_ids=slow_ids, slow_link_factor=2.7):
         assert list_methods(world) == ["live"]
         assert measure_stall(world) < 0.1
+
+
+@pytest.mark.parametrize(("catch_up_rate", "method"), [(0.0, "copy"), (0.5, "live")])
+def test_group_leaves_early_in_a_long_notice_once_its_shadow_gains_no_more(catch_up_rate, method):
+    notice = Fault(20, "reclaim", "follower", 120)
+    for world in run_long_transfers(notice, catch_up_rate=catch_up_rate):
+        assert list_methods(world) == [method]
+        assert measure_delay(world, history.TakeoverFinished) < 5 * TRANSFER_SECONDS
+
+
+@pytest.mark.parametrize("notice_seconds", [7, 10, 14, 25, 45])
+def test_reclaim_after_an_allocation_that_no_commit_has(notice_seconds):
+    notice = Fault(20, "reclaim", "follower", notice_seconds)
+    for world in run_long_transfers(notice, allocation_iteration=35):
+        assert len(world.small_ids) == 2
+        if notice_seconds == 45:
+            assert list_methods(world) == ["live"]
+            assert measure_stall(world) < 0.1
+
+
+@pytest.mark.parametrize("spare_count", [1, 2])
+def test_source_that_holds_an_address_ends_after_a_commit_and_before_the_load(spare_count):
+    for world in run_long_transfers(NOTICE, has_host_address=True, spare_count=spare_count):
+        assert list_methods(world) == ["pause"]
+        seconds = measure_delay(world, history.Captured, lambda entry: entry.is_hold)
+        assert seconds < 2 * TRANSFER_SECONDS  # The refused preload is not awaited.
+
+
+@pytest.mark.parametrize(("node_count", "expected_counts"), [(64, [1, 1]), (4000, [2])])
+def test_takeover_waits_for_the_next_notice_only_if_notices_are_frequent(
+    node_count, expected_counts
+):
+    faults = (Fault(time, "reclaim", "unwarned", 120) for time in (40, 90))
+    scenario = create_fleet(
+        faults, node_count, group_count=6, spare_count=2, step_count=200, catch_up_rate=0.0
+    )
+    world = run_scenario(replace(scenario, forbidden_counts=LOSS_COUNTS))
+    times = [round(entry.time / 10) for entry in select_entries(world, history.TakeoverFinished)]
+    assert list(Counter(times).values()) == expected_counts
+
+
+def test_useless_shadows_become_rare():
+    faults = (Fault(20 + 20 * index, "reclaim", "follower", 45) for index in range(5))
+    (world,) = run_long_transfers(*faults, catch_up_rate=0.0, seed_count=1, group_count=8)
+    assert list_methods(world) == 5 * ["copy"]
+    assert len(select_entries(world, history.ShadowStarted)) == 3

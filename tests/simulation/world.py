@@ -17,6 +17,7 @@ from tests.simulation.store import Store
 from tideover.protocol import history, instructions
 
 RECOVERY_BOUND_SECONDS = 90.0
+SMALL_BUNDLE_SHARE = 0.01
 
 
 class World(Scheduler):
@@ -33,6 +34,7 @@ class World(Scheduler):
         self.step_count = math.inf if scenario.is_open_ended else scenario.step_count
         # The attempts that an injected defect of the ranks has spoiled.
         self.failed_attempts = set()
+        self.small_ids = set()  # The checkpoints that precede the allocation.
         self.highest_step = 0
         self.no_capacity_until = 0.0
         self._trace = trace
@@ -70,6 +72,9 @@ class World(Scheduler):
 
     def get_step_seconds(self, iteration):
         return dict(self.scenario.long_steps).get(iteration, self.scenario.step_seconds)
+
+    def get_size_share(self, checkpoint_id):
+        return SMALL_BUNDLE_SHARE if checkpoint_id in self.small_ids else 1.0
 
     def draw_bool(self):
         return self.random.random() < 0.5

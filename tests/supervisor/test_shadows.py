@@ -90,3 +90,10 @@ def test_standby_takes_no_address_from_the_running_ranks(sandbox_job):
     finish_and_compare(sandbox_job, "address")
     assert len(job.list_takeover_methods()) == 1
     assert "already in use" not in job.launcher.stderr
+
+
+def test_takeover_on_one_machine_ends_the_source_that_holds_an_address(sandbox_job):
+    start_model(sandbox_job, 1, "address")
+    method, _ = reclaim_first_group(sandbox_job.job)
+    finish_and_compare(sandbox_job, "address")
+    assert method == "pause"

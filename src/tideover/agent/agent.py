@@ -23,6 +23,7 @@ from tideover.agent.cache.spill import prepare_capture, spill_bundle
 from tideover.agent.cache.transfers import Transfers
 from tideover.agent.context import NodeContext
 from tideover.agent.files.publications import FilePublications
+from tideover.agent.growth import GrowthMeter
 from tideover.agent.local_faults import DISK_ERRNOS
 from tideover.agent.logs.reporting import Reporter, StandaloneReporter, SupervisedReporter
 from tideover.agent.progress import STORE_REJECTION, ProgressClock
@@ -128,6 +129,7 @@ class Agent:
         self._control = ControlConnections(network, context.tasks, self._submit)
         self._store_access = StoreAccess(context, job.identity)
         self._transfers = Transfers(context)
+        self._growth = GrowthMeter(settings.link_bytes_per_second)
         self._publications = FilePublications(
             context,
             self._store_access.log,
@@ -225,6 +227,12 @@ class Agent:
                 ) and not captured.group:
                     self._ranks.slowdown.count_capture()
                 self._context.tasks.start(self._free_idle_buffers())
+                ids = (event.summary.checkpoint_id, self._node.agent.directive.retained_ids)
+                self._context.tasks.start(self._growth.note_capture(*ids))
+            case events.LoadDone():
+                self._context.tasks.start(self._growth.note_load())
+            case events.Noticed() | events.DrainRequested():
+                self._submit_sample()  # The first report of a departure has the present size.
         if not self._is_poll_scheduled:
             self._is_poll_scheduled = True
             self._loop.call_soon(self._poll)
@@ -362,27 +370,39 @@ class Agent:
         parameters = self._settings.parameters
         member_sample_count = 2 if parameters.group_count > MAX_FINELY_SAMPLED_NODE_COUNT else 4
         while True:
-            instances = self._ranks.instances.values()
-            measurements = Measurements(
-                step_seconds=max((item.step_seconds for item in instances), default=0.0),
-                capture_seconds=max((item.cuts.pause_seconds for item in instances), default=0),
-                transfer_seconds=self._transfers.transfer_seconds,
-                upload_seconds=self._transfers.upload_seconds,
-                free_memory_bytes=self._resources.free_bytes,
-                used_memory_bytes=self._resources.used_bytes,
-                speed=self._resources.speed_meter.speed,
-                checkpoint_seconds=self._ranks.slowdown.checkpoint_seconds,
-                flush_share=self._ranks.slowdown.flush_share,
-                longest_step_seconds=max(
-                    (item.longest_step_seconds for item in instances), default=0.0
-                ),
-            )
-            failure_count = max(self._context.store_failure_counts.values(), default=None)
-            uses_cpu = self._resources.activity.is_computing(time.monotonic())
-            samples = self._ranks.sample(uses_cpu or failure_count is not None)
-            self._submit(events.Sampled(samples, measurements, failure_count))
+            self._submit_sample()
             sample_count = 8 if self._node.coordinator else member_sample_count
             await self._ticker.wait(parameters.heartbeat_seconds / sample_count)
+
+    def _submit_sample(self) -> None:
+        instances = self._ranks.instances.values()
+        measurements = Measurements(
+            step_seconds=max((item.step_seconds for item in instances), default=0.0),
+            capture_seconds=max((item.cuts.pause_seconds for item in instances), default=0),
+            transfer_seconds=self._transfers.transfer_seconds,
+            upload_seconds=self._transfers.upload_seconds,
+            free_memory_bytes=self._resources.free_bytes,
+            used_memory_bytes=self._resources.used_bytes,
+            speed=self._resources.speed_meter.speed,
+            checkpoint_seconds=self._ranks.slowdown.checkpoint_seconds,
+            flush_share=self._ranks.slowdown.flush_share,
+            longest_step_seconds=max(
+                (item.longest_step_seconds for item in instances), default=0.0
+            ),
+        )
+        agent = self._node.agent
+        if agent.is_departing and (committed_id := agent.directive.committed_id):
+            bundles = (
+                self._context.cache.bundles.get((committed_id, item.group)) for item in instances
+            )
+            byte_count = sum(bundle.count_stored_bytes() for bundle in bundles if bundle)
+            measurements = self._growth.extrapolate_costs(
+                measurements, committed_id, byte_count, self._transfers.bytes_per_second
+            )
+        failure_count = max(self._context.store_failure_counts.values(), default=None)
+        uses_cpu = self._resources.activity.is_computing(time.monotonic())
+        samples = self._ranks.sample(uses_cpu or failure_count is not None)
+        self._submit(events.Sampled(samples, measurements, failure_count))
 
     async def _publish_status_periodically(self) -> None:
         write_period, parameters = PeriodCounter(), self._settings.parameters

@@ -246,8 +246,10 @@ def _find_interruptions(
         exit_time = index.lifetimes.get(notice.node_id, (0.0, math.inf))[1]
         notices.add(notice.time, min(notice.time + notice.notice_seconds, exit_time))
     position_times: dict[str, float] = {}
+    frozen_times: dict[str, float] = {}  # By which all groups had stopped.
     for capture in index.select(Captured):
         position_times.setdefault(capture.checkpoint_id, capture.time - capture.pause_seconds)
+        frozen_times.setdefault(capture.checkpoint_id, capture.time)
     samples = [entry for entry in index.select(StepReached) if entry.step_seconds > 0]
     step_seconds = statistics.median(entry.step_seconds for entry in samples) if samples else 0.0
     reached_steps = list_reached_steps(index)
@@ -263,7 +265,8 @@ def _find_interruptions(
             hold_seconds += counted.add(start, resume_time)
         elif generations:
             # A group can be past the step of a mid-step cut, and its bundle keeps that progress.
-            low = bisect.bisect(reached_steps, (max(previous_time, start), math.inf))
+            frozen_time = max(previous_time, start, frozen_times.get(first.position, start))
+            low = bisect.bisect(reached_steps, (frozen_time, math.inf))
             high = bisect.bisect(reached_steps, (first.time, math.inf))
             reached_step = max((step for _, step in reached_steps[low:high]), default=0)
             step_count = 0 if is_takeover else max(0, reached_step - first.step)

@@ -3,7 +3,7 @@
 from tideover.image.capture import Capture, inspect_trees
 from tideover.image.context import ImageContext
 from tideover.image.errors import RestoreError
-from tideover.image.records import Clocks, has_host_addresses, read_clocks
+from tideover.image.records import Clocks, list_host_sockets, read_clocks
 from tideover.image.restore import restore_trees
 from tideover.image.sections import PageSections, SectionFile
 
@@ -14,8 +14,8 @@ __all__ = [
     "PageSections",
     "RestoreError",
     "SectionFile",
-    "has_host_addresses",
     "inspect_trees",
+    "list_host_sockets",
     "read_clocks",
     "restore_trees",
 ]

@@ -373,13 +373,14 @@ def read_clocks(metadata: bytes | memoryview) -> Clocks:
     return _decode_metadata(metadata, _Header).clocks
 
 
-def has_host_addresses(metadata: bytes | memoryview) -> bool:
-    """Return whether a restore may bind an abstract name or a port, which sandboxes share."""
-    return any(
-        (isinstance(state, UnixSocket) and state.address.startswith(b"\0"))
-        or (isinstance(state, NetworkSocket) and state.address is not None and not state.is_reset)
+def list_host_sockets(metadata: bytes | memoryview) -> list[UnixSocket | NetworkSocket]:
+    """Return those for which a restore may bind an abstract name or port, which sandboxes share."""
+    return [
+        state
         for state in (item.state for item in _decode_metadata(metadata, _Descriptions).descriptions)
-    )
+        if (isinstance(state, UnixSocket) and state.address.startswith(b"\0"))
+        or (isinstance(state, NetworkSocket) and state.address is not None and not state.is_reset)
+    ]
 
 
 def _decode_metadata(metadata: bytes | memoryview, record_type: type[_Decoded]) -> _Decoded:

@@ -54,6 +54,11 @@ class AgentState:
         self._contingency_id: str | None = None
         self._stopped_run_index: int | None = None
 
+    @property
+    def is_departing(self) -> bool:
+        """Whether the node has a notice, or has been asked to leave."""
+        return self.deadline is not None or self._is_draining
+
     def handle(self, event: events.Event, now: float) -> None:
         """Apply an event from the ranks, the cache or the user."""
         match event:

@@ -167,11 +167,11 @@ class LoadDone(InstanceEvent, frozen=True):
 class LoadFailed(InstanceEvent, frozen=True):
     """The cached bundle is corrupt, or output data that it refers to has no valid copy.
 
-    After a load from a source, the cause does not matter. With "precopy" the bundle is intact, but
-    must not be loaded while another instance of its group runs.
+    After a load from a source, the cause does not matter. With "address" the bundle is intact, but
+    needs an address of the host that another instance of its group may use.
     """
 
-    cause: Literal["bundle", "output", "source", "precopy"]
+    cause: Literal["bundle", "output", "source", "address"]
     message: str
 
 

@@ -62,7 +62,6 @@ class InstanceState:
         self._has_joined = False
         self._loading = ("", "")
         self._loading_copy_id: object = None
-        self._refused_precopy_id: str | None = None
         self._hold_id: str | None = None  # That of the present hold or switch.
         self._cut: Cut | None = None
         self._source_capture: CaptureSummary | None = None
@@ -94,9 +93,8 @@ class InstanceState:
                 )
                 self.note_interruption(event.interrupted_step)
                 self._has_joined = False
-            case events.LoadFailed(cause="precopy") if phase == "loading":
-                self._update(phase="held")
-                self._refused_precopy_id = self._loading[0]
+            case events.LoadFailed(cause="address") if phase == "loading":
+                self._update(phase="held", refused_id=self._loading[0])
             case events.LoadFailed() if phase == "loading":
                 self._update(phase="held")
                 if not self._is_pull_cancelled:
@@ -220,8 +218,9 @@ class InstanceState:
             return
         digest = self._cache.digests.get((order.position, self._group))
         is_loadable = order.position not in (self.unusable_id, self.report.launch_id)
-        is_precopy = not (self.report.is_routed or order.source or order.position == self._hold_id)
-        is_loadable &= not (is_precopy and order.position == self._refused_precopy_id)
+        is_standby = not self.report.is_routed
+        is_precopy = is_standby and not (order.source or order.position == self._hold_id)
+        is_loadable &= not (is_standby and order.position == self.report.refused_id)
         if order.source is None:
             is_loadable &= digest is not None and order.digest in (None, digest)
         if not is_loadable or order.position == self.report.failed_pull_id:
@@ -232,7 +231,9 @@ class InstanceState:
         self._loading_copy_id = self._cache.copy_ids.get((order.position, self._group))
         self._update(phase="loading", generation=None, position=None)
         self._update(has_returned=False, has_exited=False)
-        self._output.append(instructions.Load(self._id, order.position, order.source, is_precopy))
+        self._output.append(
+            instructions.Load(self._id, order.position, order.source, is_precopy, is_standby)
+        )
 
     def _resume(self, header: PlanHeader, ballot: Ballot) -> None:
         self._record(
@@ -282,7 +283,8 @@ class InstanceState:
         elif cut.label and (cut.phase == "output" or (previous and previous.phase == "freeze")):
             self._cache.expect((cut.checkpoint_id, self._group))
             arguments = (cut.cut_id, cut.checkpoint_id, cut.label.step, cut.is_hold)
-            self._output.append(instructions.Capture(self._id, *arguments, cut.phase == "output"))
+            kinds = (cut.phase == "output", bool(cut.moving_groups))
+            self._output.append(instructions.Capture(self._id, *arguments, *kinds))
 
     def _apply_answer(self, report: CutReport, event: events.CutEvent) -> None:
         match event:

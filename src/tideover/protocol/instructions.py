@@ -138,7 +138,8 @@ class PauseLinks(InstanceInstruction, frozen=True):
 class Capture(InstanceInstruction, frozen=True):
     """Save the frozen ranks and the files. `CaptureDone`, then `BundleReady`.
 
-    With `is_output`, the ranks have exited and only the files are saved.
+    With `is_output`, the ranks have exited and only the files are saved. With `is_switch`, the
+    bundle is never committed.
     """
 
     cut_id: str
@@ -146,6 +147,7 @@ class Capture(InstanceInstruction, frozen=True):
     step: int
     is_hold: bool
     is_output: bool
+    is_switch: bool = False
 
 
 class EndCut(InstanceInstruction, frozen=True):
@@ -168,11 +170,13 @@ class Load(InstanceInstruction, frozen=True):
         source: The node from which to pull the pages that the ranks lack. The bundle is then not
             in the cache, before or afterwards.
         is_precopy: Another instance of the group may be running.
+        is_standby: Another instance of the group may exist.
     """
 
     checkpoint_id: str
     source: Source | None = None
     is_precopy: bool = False
+    is_standby: bool = False
 
 
 class PrepareLoad(InstanceInstruction, frozen=True):

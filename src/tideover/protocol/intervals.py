@@ -10,6 +10,7 @@ from tideover.support.units import format_duration
 # Priors: 5% of the reclaims on 64 nodes, one per 40 minutes, come without notice, and a loss that
 # takes every copy of a piece happens about once a day.
 PRIOR_NODE_COUNT = 64
+PRIOR_SECONDS_PER_NOTICE = 2_400.0
 PRIOR_SECONDS_PER_SUDDEN_LOSS = 48_000.0
 PRIOR_SECONDS_PER_COPY_LOSS = 86_400.0
 
@@ -36,8 +37,20 @@ def estimate_seconds_per_sudden_loss(
     parameters: Parameters, observed_seconds: float, sudden_loss_count: int
 ) -> float:
     """Return the mean time between losses, with the prior weighted as one observation."""
-    prior = PRIOR_SECONDS_PER_SUDDEN_LOSS * min(1.0, PRIOR_NODE_COUNT / parameters.group_count)
-    return (prior / parameters.time_scale + observed_seconds) / (1 + sudden_loss_count)
+    prior_seconds = _scale_prior(parameters, PRIOR_SECONDS_PER_SUDDEN_LOSS)
+    return (prior_seconds + observed_seconds) / (1 + sudden_loss_count)
+
+
+def estimate_seconds_per_notice(
+    parameters: Parameters, observed_seconds: float, notice_count: int
+) -> float:
+    """Return the mean time between notices, likewise."""
+    prior_seconds = _scale_prior(parameters, PRIOR_SECONDS_PER_NOTICE)
+    return (prior_seconds + observed_seconds) / (1 + notice_count)
+
+
+def _scale_prior(parameters: Parameters, seconds: float) -> float:
+    return seconds * min(1.0, PRIOR_NODE_COUNT / parameters.group_count) / parameters.time_scale
 
 
 def estimate_checkpoint_cost(costs: Measurements) -> float:

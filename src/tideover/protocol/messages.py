@@ -299,6 +299,7 @@ class InstanceReport(Value, frozen=True):
         is_routed: The node's plan routes the group to it; otherwise it is a standby.
         shadow_id: The checkpoint from which it has last run as a shadow.
         failed_pull_id: The last checkpoint that it has failed to load from a source.
+        refused_id: The last checkpoint that it cannot load beside the group's routed instance.
     """
 
     instance_id: str
@@ -316,6 +317,7 @@ class InstanceReport(Value, frozen=True):
     pause: Pause | None = None
     shadow_id: str | None = None
     failed_pull_id: str | None = None
+    refused_id: str | None = None
 
 
 class Traffic(Value, frozen=True):
@@ -387,6 +389,8 @@ class Measurements(Value, frozen=True):
         upload_seconds: The time in which the running uploads, at their present rate, would end
             their requests in flight and then send their bundles once more.
         used_memory_bytes: That of the ranks and of the cache.
+        has_grown: The departing node's ranks have allocated much memory since the newest commit,
+            so `transfer_seconds` is extrapolated to their present size.
     """
 
     step_seconds: float = 0.0
@@ -399,6 +403,7 @@ class Measurements(Value, frozen=True):
     upload_seconds: float = 0.0
     used_memory_bytes: int = 0
     speed: CpuSpeed | None = None
+    has_grown: bool = False
 
 
 class Refusal(Value, frozen=True):

@@ -28,6 +28,7 @@ class Parameters(RankLayout, frozen=True, kw_only=True):
     keep_interval_seconds: float = 0.0
     skips_final_flush: bool = False
     uses_shadows: bool = True
+    forces_shadows: bool = False  # Also those that do not shorten the switch.
     time_scale: float = 1.0
 
     @property

@@ -17,12 +17,20 @@ PRECOPY_SLACK_FACTOR = 1.25
 SWITCH_SLACK_FACTOR = 0.5
 # A shadow costs a capture on every node and one more on its own, and this much for its start.
 SHADOW_START_SECONDS = 0.1
-# It runs while its lag falls by this share of the time, and for at most this many transfer times.
-MIN_CATCH_UP_RATE = 0.005
+# A group stays on its warned node only while the expected stall falls by this share of the time. A
+# lower gain is not worth the risk that the node goes early, which is a rollback.
+MIN_GAIN_RATE = 0.02
+# A shadow runs for at most this many transfer times.
 MAX_SHADOW_TRANSFER_COUNT = 20
-# Its first lag is the time of a stop-and-copy, so it is dropped with more than this share of that.
+# Each further useless shadow in a row doubles the takeovers that get none, up to this number.
+MAX_SKIPPED_SHADOW_COUNT = 15
+# It is dropped with more than this share of its first lag.
 MAX_KEPT_LAG_SHARE = 0.9
 CAUGHT_UP_TRANSFER_SHARE = 0.01
+# The error of a lag, such as the page faults of a shadow's first step, as a share of the first one.
+LAG_ERROR_SHARE = 0.05
+# The slack, in commit latencies, for a checkpoint of ranks that have grown and for its preload.
+RENEWAL_SLACK_FACTOR = 2 + PRECOPY_SLACK_FACTOR
 
 
 def compute_boundary_wait(costs: Measurements) -> float:
@@ -35,14 +43,38 @@ def compute_commit_latency(costs: Measurements) -> float:
     return compute_boundary_wait(costs) + costs.capture_seconds + costs.transfer_seconds
 
 
+def compute_switch_overhead(costs: Measurements) -> float:
+    """Return the part of a switch's stall that is no transfer: a capture, and a load in place."""
+    return 4 * costs.capture_seconds + SHADOW_START_SECONDS
+
+
 def is_shadow_worthwhile(costs: Measurements) -> bool:
     """Return whether the transfer of a half-changed state takes longer than a shadow costs."""
-    return costs.transfer_seconds > 4 * costs.capture_seconds + SHADOW_START_SECONDS
+    return costs.transfer_seconds > compute_switch_overhead(costs)
 
 
 def compute_caught_up_lag(costs: Measurements) -> float:
-    """Return the lag that is not worth reducing. A shadow ends a step only after its source."""
-    return max(costs.step_seconds, CAUGHT_UP_TRANSFER_SHARE * costs.transfer_seconds)
+    """Return the lag that is not worth reducing. A shadow ends a step only after its source.
+
+    It also runs on while its source is captured.
+    """
+    min_seconds = CAUGHT_UP_TRANSFER_SHARE * costs.transfer_seconds
+    return max(costs.step_seconds, costs.capture_seconds, min_seconds)
+
+
+def compute_break_even_lag(costs: Measurements, first_lag_seconds: float) -> float:
+    """Return the lag at which a switch takes as long as without the shadow.
+
+    The first lag is a transfer and a load, of which the load takes about two captures longer than
+    the capture that the shadow hides.
+    """
+    seconds = first_lag_seconds - 2 * costs.capture_seconds
+    return max(compute_caught_up_lag(costs), min(seconds, MAX_KEPT_LAG_SHARE * first_lag_seconds))
+
+
+def is_notice_worth_awaiting(stall_seconds: float, seconds_per_notice: float) -> bool:
+    """Return whether a ready takeover waits for further notices, which then share its stall."""
+    return stall_seconds > MIN_GAIN_RATE * seconds_per_notice
 
 
 def compute_safety_margin(

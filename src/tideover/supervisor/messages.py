@@ -81,13 +81,14 @@ class Restore(Message, frozen=True):
     """Descriptors: a channel for `PagesMissing`, the ranks' pieces, and those of a `PageFiles`.
 
     That lacks pages only if the bundle `is_partial`. Answered by `Restored`.
-    `is_precopy` is that of `instructions.Load`.
+    `is_precopy` and `is_standby` are those of `instructions.Load`.
     """
 
     checkpoint_id: str
     byte_counts: tuple[int, ...]
     is_partial: bool
     is_precopy: bool = False
+    is_standby: bool = False
 
 
 class PagesMissing(Message, frozen=True):
@@ -191,7 +192,7 @@ class DropConnections(Message, frozen=True):
 class Restored(Message, frozen=True):
     """The ranks hold at the cut of `step`. `corruption` says why the pieces could not be read.
 
-    If a pre-copy `is_refused`, no rank exists.
+    If a standby's restore `is_refused` for an address of the host, no rank exists.
     """
 
     step: int

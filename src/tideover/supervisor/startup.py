@@ -11,13 +11,14 @@ from msgspec.structs import replace
 
 from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.filesystem.server import run_file_server
-from tideover.image import has_host_addresses, read_clocks
+from tideover.image import read_clocks
 from tideover.mpi.hosting.arena import Arena
 from tideover.mpi.service import create_arenas
 from tideover.mpi.settings import MpiSettings
 from tideover.sandbox.sandbox import RetainerAccess, Sandbox, enter_sandbox
 from tideover.sandbox.settings import RUNTIME_DIRECTORY, SandboxSettings, list_read_only_directories
 from tideover.supervisor import messages
+from tideover.supervisor.addresses import wait_for_addresses
 from tideover.supervisor.pieces import GroupReader, GroupState
 from tideover.supervisor.streams import LinePosition
 from tideover.supervisor.supervisor import Supervisor, decoder
@@ -140,9 +141,7 @@ def _run_supervisor(
 
 
 def _is_refused(restore: messages.Restore, reader: GroupReader) -> bool:
-    """The running ranks may be on this host, where their next bind(2) would then fail."""
-    is_beside_ranks = restore.is_precopy and reader.state.is_launched
-    return is_beside_ranks and has_host_addresses(reader.get_section("image"))
+    return reader.state.is_launched and not wait_for_addresses(restore, reader.get_section("image"))
 
 
 def _request_pages(descriptor: int, indices: dict[int, "array[int]"]) -> list[int]:

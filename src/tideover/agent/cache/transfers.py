@@ -1,7 +1,7 @@
 """Executes the instructions that fetch and upload bundles."""
 
 import time
-from collections import defaultdict, deque
+from collections import deque
 
 from tideover.agent.cache.buffers import CacheError
 from tideover.agent.cache.bundles import Bundle
@@ -33,17 +33,22 @@ class Transfers:
     def __init__(self, context: NodeContext) -> None:
         self.flush_bucket = TokenBucket(None)
         self._context = context
-        self._samples_by_group: dict[int, deque[float]] = defaultdict(
-            lambda: deque(maxlen=TRANSFER_SAMPLE_COUNT)
-        )
+        self._rates: deque[float] = deque(maxlen=TRANSFER_SAMPLE_COUNT)
+        self._bundle_bytes: dict[int, int] = {}  # Of each group's last fetch from a peer.
         self._fetches: dict[BundleKey, Fetch] = {}
         self._uploads: dict[BundleKey, Upload] = {}
 
     @property
+    def bytes_per_second(self) -> float:
+        """The highest rate of the recent fetches from peers, or 0."""
+        return max(self._rates, default=0.0)
+
+    @property
     def transfer_seconds(self) -> float:
-        """The time for the largest held group's bundle: the shortest of its recent transfers."""
-        groups = self._samples_by_group.keys() & {key[1] for key in self._context.cache.bundles}
-        return max((min(self._samples_by_group[group]) for group in groups), default=0.0)
+        """The time for the largest held group's bundle, at `bytes_per_second`."""
+        groups = self._bundle_bytes.keys() & {key[1] for key in self._context.cache.bundles}
+        byte_count = max((self._bundle_bytes[group] for group in groups), default=0)
+        return byte_count / self.bytes_per_second if self._rates else 0.0
 
     @property
     def upload_seconds(self) -> float:
@@ -115,10 +120,10 @@ class Transfers:
             if isinstance(fetch, PeerFetch):
                 # Concurrent fetches share the link, and shared pages do not cross it.
                 bundle_bytes = sum(entry.total_bytes for entry in entries)
-                link_share = (context.received_bytes - start_bytes) / bundle_bytes
-                if link_share >= MIN_MEASURED_SHARE:
-                    seconds = (time.monotonic() - start_time) / link_share
-                    self._samples_by_group[key[1]].append(seconds)
+                link_bytes = context.received_bytes - start_bytes
+                self._bundle_bytes[key[1]] = bundle_bytes
+                if link_bytes >= MIN_MEASURED_SHARE * bundle_bytes:
+                    self._rates.append(link_bytes / (time.monotonic() - start_time))
             context.cache.add_verified(bundle, entries, fetch.pages)
             return
         for buffer in fetch.buffers.values():

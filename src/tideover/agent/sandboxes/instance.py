@@ -182,7 +182,8 @@ class SandboxInstance:
             is_stopped=cuts.is_stopped or self.link_pause.is_active,
             is_awaited=cuts.is_awaited
             or self.link_pause.is_awaited
-            or bool(self._incarnation and self._incarnation.is_awaited),
+            or bool(self._incarnation and self._incarnation.is_awaited)
+            or bool(self._ended_incarnation and not self._ended_incarnation.exit_code.done()),
             traffic=self.links.measure_traffic() if is_stalled else (),
             step_count=limit.get_step_count(),
             lag_seconds=self.shadowing.lag_seconds,
@@ -249,24 +250,24 @@ class SandboxInstance:
         self.shadowing.is_shadow, self._pull = False, None
         if source is None:
             bundle = context.cache.pin(key)
-            self._load_task = context.tasks.start(self._load(bundle, is_precopy=request.is_precopy))
+            self._load_task = context.tasks.start(self._load(request, bundle))
             self._load_task.add_done_callback(lambda _: context.cache.unpin(bundle))
         else:
             self._pull = PartialFetch(context, key, source)
             self.links.connect_early(source)
-            self._load_task = context.tasks.start(self._load_from_source(self._pull))
+            self._load_task = context.tasks.start(self._load_from_source(request, self._pull))
 
-    async def _load_from_source(self, pull: PartialFetch) -> None:
+    async def _load_from_source(self, request: instructions.Load, pull: PartialFetch) -> None:
         async with pull:
             try:
                 bundle = await pull.fetch_pieces()
             except OSError as error:
                 self._submit(events.LoadFailed(self.instance_id, "source", repr(error)))
             else:
-                await self._load(bundle, pull.fetch_pages)
+                await self._load(request, bundle, pull.fetch_pages)
 
     async def _load(
-        self, bundle: Bundle, supply_pages: PageSupplier | None = None, *, is_precopy: bool = False
+        self, request: instructions.Load, bundle: Bundle, supply_pages: PageSupplier | None = None
     ) -> None:
         """Restore the pinned `bundle` after `prepare_load`, and submit the result.
 
@@ -279,9 +280,9 @@ class SandboxInstance:
             async with load.open_pages(len(self.ranks)) as descriptors:
                 await self._reset_ranks()
                 incarnation = self._use_sandbox()
-                request = load.create_request(len(self.ranks), is_precopy=is_precopy)
+                restore = load.create_request(len(self.ranks), request)
                 self.files.load((bundle.buffers[-1], bundle.byte_counts[-1]), bundle.key[0])
-                reply = incarnation.call(request, messages.Restored, descriptors)
+                reply = incarnation.call(restore, messages.Restored, descriptors)
                 restored = await load.wait_for_restore(reply, self.files)
         except (CorruptDataError, PageSupplyError) as error:
             self._end_incarnation()
@@ -295,7 +296,7 @@ class SandboxInstance:
             if restored.is_refused:
                 self.prepare_load()
                 message = "a rank has bound an address of the host"
-                self._submit(events.LoadFailed(self.instance_id, "precopy", message))
+                self._submit(events.LoadFailed(self.instance_id, "address", message))
                 return
             self.cuts.is_at_boundary = restored.is_at_boundary
             digest = supply_pages and compute_bundle_digest(bundle.key, bundle.entries.result())

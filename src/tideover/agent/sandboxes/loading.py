@@ -12,6 +12,7 @@ from tideover.agent.cache.bundles import Bundle, BundleCache
 from tideover.agent.cache.spill import prepare_load
 from tideover.agent.files.service import FileService
 from tideover.errors import CorruptDataError
+from tideover.protocol import instructions
 from tideover.supervisor import messages
 from tideover.support.async_channel import AsyncChannel
 from tideover.support.channel import create_socket_pair
@@ -62,10 +63,12 @@ class BundleLoad:
                 pieces = [buffer.descriptor for buffer in self._bundle.buffers[:rank_count]]
                 yield [supervisor_end.fileno(), *pieces, *store_descriptors]
 
-    def create_request(self, rank_count: int, *, is_precopy: bool) -> messages.Restore:
+    def create_request(self, rank_count: int, load: instructions.Load) -> messages.Restore:
         byte_counts = tuple(self._bundle.byte_counts[:rank_count])
         is_partial = self._supply_pages is not None
-        return messages.Restore(self._bundle.key[0], byte_counts, is_partial, is_precopy)
+        return messages.Restore(
+            load.checkpoint_id, byte_counts, is_partial, load.is_precopy, load.is_standby
+        )
 
     async def wait_for_restore(
         self, reply: Awaitable[messages.Restored], files: FileService

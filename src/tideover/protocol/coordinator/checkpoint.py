@@ -25,7 +25,7 @@ class Attempt:
     Attributes:
         is_hold: Ranks stay at the cut after they capture, so that they can be moved.
         cut: The present try at its cut.
-        is_saved: Every bundle was on enough safe nodes, or in the store, at the last look.
+        is_saved: Every bundle was on enough nodes, or in the store, at the last look.
     """
 
     checkpoint_id: str
@@ -302,4 +302,13 @@ class Checkpoints:
         if not attempt.is_captured or len(attempt.digests) < len(self._environment.groups):
             return False
         digests = list(map(attempt.digests.get, self._environment.groups))
-        return not self._redundancy.list_unsaved_groups(attempt.checkpoint_id, digests)
+        groups = self._redundancy.list_unsaved_groups(attempt.checkpoint_id, digests)
+        now, parameters = self._environment.now, self._environment.parameters
+        if now - attempt.started_at <= self._costs.transfer_timeout_seconds:
+            return not groups
+        # If notices come faster than copies end, some holder is always departing.
+        time = now + parameters.failure_timeout_seconds
+        return all(
+            self._redundancy.is_saved_until((attempt.checkpoint_id, group), digests[group], time)
+            for group in groups
+        )

@@ -84,9 +84,11 @@ class Costs:
         warned_count = sum(len(member.instances) for member in members if member.departure)
         if not any(member.instances for member in members):  # The ranks have ended.
             warned_count = sum(bool(item.state.bundles) for item in members if item.departure)
+        costs = (member.measurements for member in members if member.departure)
+        grown_times = [item.transfer_seconds for item in costs if item.has_grown]
         self.target_count = max(1, len(targets))
         self.first_copy_rounds = max(1, math.ceil(warned_count / len(targets))) if targets else 1
-        self._target_transfer_seconds = max([self._median_transfer_seconds, *targets])
+        self._target_transfer_seconds = max([self._median_transfer_seconds, *targets, *grown_times])
         notice_seconds = min(
             filter(None, (item.state.notice_seconds for item in members)), default=math.inf
         )

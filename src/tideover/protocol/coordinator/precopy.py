@@ -1,5 +1,6 @@
 """Decides for how long a standby obtains pages while the job runs. See journal/takeover.md."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -12,13 +13,17 @@ from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.coordinator.takeover import Takeover
 from tideover.protocol.messages import InstanceReport
 from tideover.protocol.takeover_policy import (
-    MAX_KEPT_LAG_SHARE,
+    LAG_ERROR_SHARE,
     MAX_SHADOW_TRANSFER_COUNT,
-    MIN_CATCH_UP_RATE,
+    MAX_SKIPPED_SHADOW_COUNT,
+    MIN_GAIN_RATE,
     PRECOPY_SLACK_FACTOR,
+    RENEWAL_SLACK_FACTOR,
     SHADOW_SLACK_FACTOR,
+    compute_break_even_lag,
     compute_caught_up_lag,
     compute_commit_latency,
+    compute_switch_overhead,
     is_shadow_worthwhile,
 )
 
@@ -32,6 +37,28 @@ class Precopy:
     _log: Log
     _costs: Costs
     _checkpoints: Checkpoints
+    # Of this round's takeovers: the highest break-even lag, which stands for the changed pages; the
+    # highest lag that a shadow is projected to keep; and the duration of a switch of them all.
+    _change_seconds: float | None = None
+    _final_lag_seconds: float | None = None
+    _shared_switch_seconds: float = 0.0
+    # The useless shadows in a row, and the takeovers that are yet to get none for that reason.
+    _useless_count: int = 0
+    _skipped_count: int = 0
+
+    def update_estimates(self, moves: Sequence[tuple[Takeover, Member]]) -> None:
+        """Summarize the takeovers, each with its group's owner, so that they can share a switch."""
+        first_lags = (item.first_lag[1] for item, _ in moves if item.first_lag)
+        lags = (compute_break_even_lag(self._costs.highest, seconds) for seconds in first_lags)
+        self._change_seconds = max(lags, default=None)
+        final_lags = (self._project_lag(*move) for move in moves)
+        self._final_lag_seconds = max(filter(None, final_lags), default=None)
+        times = (
+            self.estimate_switch_seconds(item, owner)
+            for item, owner in moves
+            if item.needs_hold or self._get_lag(item) is not None
+        )
+        self._shared_switch_seconds = max(times, default=0.0)
 
     def estimate_switch_seconds(self, takeover: Takeover, owner: Member) -> float:
         """Return the longest time for a switch, given that any shadow predicts the pages.
@@ -44,17 +71,57 @@ class Precopy:
             transfer_seconds = max(takeover.preload_seconds, standby.measurements.transfer_seconds)
             own_costs = replace(self._costs.highest, transfer_seconds=transfer_seconds)
             seconds = min(seconds, compute_commit_latency(own_costs))
-        progress = self._members.get_progress(takeover.target)
-        if takeover.base_id is None or progress is None or progress.lag_seconds is None:
+        if (pull_seconds := self._estimate_pull(takeover)) is None:
             return seconds
         costs, parameters = self._costs.highest, self._environment.parameters
-        shadow_seconds = progress.lag_seconds + 2 * costs.capture_seconds
-        return min(seconds, shadow_seconds + costs.step_seconds + 2 * parameters.heartbeat_seconds)
+        pull_seconds += 2 * costs.capture_seconds + costs.step_seconds
+        return min(seconds, pull_seconds + 2 * parameters.heartbeat_seconds)
 
     def has_time(self, takeover: Takeover, owner: Member) -> bool:
         """Return whether the switch can be delayed, and still end before the last safe moment."""
-        seconds = self.estimate_switch_seconds(takeover, owner)
+        seconds = max(self.estimate_switch_seconds(takeover, owner), self._shared_switch_seconds)
         return owner.slack_seconds > PRECOPY_SLACK_FACTOR * seconds
+
+    def select_joining_moves(
+        self, moves: Sequence[tuple[Takeover, Member]]
+    ) -> list[tuple[Takeover, Member]]:
+        """Return the pre-copies that add less to the due switch than their own would take."""
+        ready = [item for item, _ in moves if item.needs_hold]
+        seconds = max((self._estimate_pull(item) or 0.0 for item in ready), default=0.0)
+        overhead_seconds = compute_switch_overhead(self._costs.highest)
+        slack_seconds = min((owner.slack_seconds for _, owner in moves), default=0.0)
+        return [
+            (item, owner)
+            for item, owner in moves
+            if item.is_precopying
+            and (pull_seconds := self._estimate_pull(item)) is not None
+            and pull_seconds < seconds + overhead_seconds
+            and self.estimate_switch_seconds(item, owner) < slack_seconds
+        ]
+
+    def end_precopy(self, takeover: Takeover) -> None:
+        """The group moves now. Drop a shadow that would not shorten the switch."""
+        lag_seconds, first_lag = self._get_lag(takeover), takeover.first_lag
+        if lag_seconds is None or first_lag is None:
+            takeover.set_base(None)
+        elif not self._environment.parameters.forces_shadows:
+            if lag_seconds <= compute_break_even_lag(self._costs.highest, first_lag[1]):
+                self._useless_count = self._skipped_count = 0
+                return
+            takeover.set_base(None)
+            self._skipped_count = min(2**self._useless_count - 1, MAX_SKIPPED_SHADOW_COUNT)
+            self._useless_count += 1
+
+    def needs_renewal(self, takeover: Takeover, owner: Member) -> bool:
+        """Return whether to wait for a commit that has the memory which the ranks use now."""
+        costs, seconds = self._costs, self._environment.now - takeover.changed_at
+        latency_seconds = costs.compute_first_copy_latency(owner)
+        return (
+            takeover.phase == "preparing"
+            and owner.measurements.has_grown
+            and seconds < costs.load_timeout_seconds
+            and owner.slack_seconds + seconds > RENEWAL_SLACK_FACTOR * latency_seconds
+        )
 
     def advance_takeover(self, takeover: Takeover, standby: InstanceReport, owner: Member) -> bool:
         """Enter the next phase if that is due. Return False when the group should move."""
@@ -64,12 +131,16 @@ class Precopy:
         is_held = self._checkpoints.hold is not None or self._costs.lacks_copy_targets
         may_continue = not is_held and self.has_time(takeover, owner)
         if takeover.phase == "shadowing":
-            return self._watch_shadow(takeover, standby, may_continue=may_continue)
-        if not may_continue:
+            return self._watch_shadow(takeover, standby, owner) and may_continue
+        if not may_continue or standby.refused_id == newest.checkpoint_id:
             return False
+        if self.needs_renewal(takeover, owner):
+            return True
         if takeover.phase == "preparing":
             takeover.enter_phase("preloading", now)
         if takeover.phase == "preloading" and standby.position == newest.checkpoint_id:
+            if owner.measurements.has_grown:  # The preload has shown nothing of the link.
+                return False
             takeover.note_preload(now)
             if not self._is_shadow_due(takeover, owner):
                 return False
@@ -96,39 +167,73 @@ class Precopy:
         seconds = self.estimate_switch_seconds(takeover, owner)
         return (
             self._environment.parameters.uses_shadows
-            and is_shadow_worthwhile(self._costs.get_node_costs(owner))
+            and (self._environment.parameters.forces_shadows or self._is_shadow_useful(owner))
             and owner.slack_seconds > SHADOW_SLACK_FACTOR * seconds
         )
 
-    def _watch_shadow(
-        self, takeover: Takeover, standby: InstanceReport, *, may_continue: bool
-    ) -> bool:
-        """Return whether the shadow should run on. Drop it if it would not shorten the switch."""
-        costs, now = self._costs, self._environment.now
-        has_started = standby.shadow_id == takeover.base_id
-        is_alive = standby.phase == "shadowing" if has_started else self._is_base_kept(takeover)
+    def _is_shadow_useful(self, owner: Member) -> bool:
+        """It is not after useless ones, or if the group can join the switch of a slow shadow."""
+        costs = self._costs.get_node_costs(owner)
+        if self._skipped_count:
+            self._skipped_count -= 1
+            return False
+        if self._change_seconds is None or self._final_lag_seconds is None:
+            return is_shadow_worthwhile(costs)
+        return self._change_seconds > self._final_lag_seconds + compute_switch_overhead(costs)
+
+    def _get_lag(self, takeover: Takeover) -> float | None:
+        standby = self._members.get_instance(takeover.target)
         progress = self._members.get_progress(takeover.target)
-        lag_seconds = progress.lag_seconds if progress and has_started and is_alive else None
-        if lag_seconds is None:
-            may_continue &= is_alive and now - takeover.changed_at < costs.load_timeout_seconds
-            if not may_continue:
-                takeover.set_base(None)
-            return may_continue
+        if standby is None or progress is None or standby.phase != "shadowing":
+            return None
+        return progress.lag_seconds if standby.shadow_id == takeover.base_id else None
+
+    def _estimate_pull(self, takeover: Takeover) -> float | None:
+        """Return the time in which the standby obtains the pages of a switch, if that is known."""
+        if (lag_seconds := self._get_lag(takeover)) is not None:
+            return lag_seconds
+        is_preloaded = takeover.preload_seconds and takeover.phase != "preloading"
+        return self._change_seconds if is_preloaded else None
+
+    def _project_lag(self, takeover: Takeover, owner: Member) -> float | None:
+        """Return the shadow's lag at the end of the slack, once its rate is known."""
+        lag_seconds, first_lag = self._get_lag(takeover), takeover.first_lag
+        if lag_seconds is None or first_lag is None:
+            return None
+        seconds = self._environment.now - first_lag[0]
+        if seconds < self._get_settling_seconds() or lag_seconds >= first_lag[1]:
+            return None
+        rate = (first_lag[1] - lag_seconds) / seconds
+        return max(0.0, lag_seconds - rate * owner.slack_seconds)
+
+    def _get_settling_seconds(self) -> float:
+        """The first samples say little, since a lag is known only to a step and a heartbeat."""
+        parameters = self._environment.parameters
+        return 4 * (self._costs.highest.step_seconds + parameters.keepalive_seconds)
+
+    def _watch_shadow(self, takeover: Takeover, standby: InstanceReport, owner: Member) -> bool:
+        """Return whether the shadow is worth running on."""
+        costs, now = self._costs, self._environment.now
+        if (lag_seconds := self._get_lag(takeover)) is None:
+            if standby.shadow_id == takeover.base_id:
+                is_alive = standby.phase == "shadowing"
+            else:
+                is_alive = self._is_base_kept(takeover) and standby.refused_id != takeover.base_id
+            return is_alive and now - takeover.changed_at < costs.load_timeout_seconds
         start_time, first_lag_seconds = takeover.note_lag(lag_seconds, now)
         if lag_seconds <= compute_caught_up_lag(costs.highest):
             return False
-        # The first samples say little, since a lag is known only to a step and a heartbeat.
-        resolution = costs.highest.step_seconds + self._environment.parameters.keepalive_seconds
-        seconds, gain_seconds = now - start_time, first_lag_seconds - lag_seconds
-        is_gaining = seconds < 4 * resolution or (
-            gain_seconds + costs.highest.step_seconds > MIN_CATCH_UP_RATE * seconds
+        seconds = now - start_time
+        if seconds < self._get_settling_seconds() or self._environment.parameters.forces_shadows:
+            return True
+        highest_rate = ((1 + LAG_ERROR_SHARE) * first_lag_seconds - lag_seconds) / seconds
+        slack_seconds = owner.slack_seconds - PRECOPY_SLACK_FACTOR * self._shared_switch_seconds
+        lowest_lag_seconds = lag_seconds - highest_rate * slack_seconds
+        return (
+            highest_rate > MIN_GAIN_RATE
+            and lowest_lag_seconds < compute_break_even_lag(costs.highest, first_lag_seconds)
             and seconds < MAX_SHADOW_TRANSFER_COUNT * costs.highest.transfer_seconds
         )
-        if may_continue and is_gaining:
-            return True
-        if lag_seconds > MAX_KEPT_LAG_SHARE * first_lag_seconds:
-            takeover.set_base(None)
-        return False
 
     def _is_base_kept(self, takeover: Takeover) -> bool:
         subjects = (self._checkpoints.attempt, *self._log.list_cached_commits())

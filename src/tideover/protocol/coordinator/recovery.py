@@ -148,6 +148,7 @@ class Recovery:
 
     def restore_groups(self) -> None:
         """Take every step towards `running` that the reports allow."""
+        self._end_refused_sources()
         # Ranks that resumed on a node that is about to go would have to stop again at once.
         if self._map.header.state == "restoring":
             for owner in self._takeovers.list_urgent_owners():
@@ -183,6 +184,18 @@ class Recovery:
             self._announce_restore(commit.checkpoint_id)
             if self._are_all_held(commit.checkpoint_id):
                 self._finish(commit.checkpoint_id, commit.step)
+
+    def _end_refused_sources(self) -> None:
+        """Release the addresses that standbys need. After the hold's commit that costs no step."""
+        groups, hold = self._takeovers.list_refused_groups(), self._checkpoints.hold
+        newest = self._log.tail.newest_commit
+        if groups and hold and newest and newest.checkpoint_id == hold.checkpoint_id:
+            routes = self._map.plan.routes
+            self.roll_back("a replacement needs an address that its source holds", tuple(groups))
+            self._paused_at_id = hold.checkpoint_id
+            self._departed_ids = {
+                group: route.node_id for group in groups if (route := routes[group])
+            }
 
     def _clear_plan(self) -> None:
         self._checkpoints.release_ranks()

@@ -51,6 +51,17 @@ class Redundancy:
         self._unsaved_groups[checkpoint_id] = unsaved
         return unsaved
 
+    def is_saved_until(self, key: BundleKey, digest: str | None, time: float) -> bool:
+        """Return whether the bundle lacks only one copy, which a departing node has at `time`."""
+        holders, safe_node_count = self._members.list_holders(key, digest), len(self.safe_members)
+        copy_count = sum(member.is_safe for member in holders) + any(
+            not (member.is_safe or member.is_quarantined) and member.deadline > time
+            for member in holders
+        )
+        return safe_node_count >= MIN_COPY_COUNT and is_replicated(
+            copy_count, safe_node_count, self._replica_count
+        )
+
     def is_saved(self, key: BundleKey, digest: str | None) -> bool:
         """Return whether the bundle is in the store, or replicated without any departing node."""
         if (key, digest) in self._replicated or self._inventory.is_stored(key):

@@ -69,16 +69,18 @@ class Replication:
             self._spread_newest_commit()
 
     def order_attempt_copies(self) -> None:
-        """Copy the attempt. While ranks wait for a standby, its load has the links to itself."""
+        """Copy the attempt. Outside a burst, a load that ranks wait for has the links to itself."""
         attempt = self._checkpoints.attempt
         if attempt is None:
             return
         is_held = attempt is self._checkpoints.hold and self._termination.outcome is None
         may_defer = is_held and not self._transfers.is_upload_exclusive
-        moving_groups = self._takeovers.list_ready_groups() if may_defer else []
+        moving_groups = set(self._takeovers.list_ready_groups() if may_defer else ())
+        moving_groups.difference_update(self._takeovers.list_refused_groups())
+        is_burst = len(self._takeovers.list_warned_owners()) > 1
         for group in attempt.summaries:
             key = (attempt.checkpoint_id, group)
-            if moving_groups and self._may_defer(key, is_moving=group in moving_groups):
+            if group in moving_groups or (moving_groups and not is_burst and self._may_defer(key)):
                 self._transfers.defer_copies(key, attempt.digests.get(group))
             else:
                 self._transfers.protect(key, attempt.digests.get(group))
@@ -147,8 +149,7 @@ class Replication:
         is_restoring = self._map.header.state == "restoring" and all(self._map.plan.routes)
         return is_restoring or bool(self._takeovers.by_group or (attempt and not attempt.is_saved))
 
-    def _may_defer(self, key: BundleKey, *, is_moving: bool) -> bool:
-        """A moving group's standby makes the first copy of the hold."""
+    def _may_defer(self, key: BundleKey) -> bool:
         owner = self._map.get_owner(key[1])
         is_urgent = any(member.is_urgent for member in self._members.get_copies(key))
-        return is_moving or (owner is not None and owner.is_safe and not is_urgent)
+        return owner is not None and owner.is_safe and not is_urgent

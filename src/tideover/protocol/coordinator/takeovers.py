@@ -3,7 +3,7 @@
 import itertools
 from dataclasses import dataclass, field
 
-from tideover.protocol import history
+from tideover.protocol import history, intervals
 from tideover.protocol.coordinator.checkpoint import Checkpoints
 from tideover.protocol.coordinator.costs import Costs
 from tideover.protocol.coordinator.environment import Environment
@@ -23,7 +23,7 @@ from tideover.protocol.messages import (
     Source,
     TakeoverState,
 )
-from tideover.protocol.takeover_policy import SWITCH_SLACK_FACTOR
+from tideover.protocol.takeover_policy import SWITCH_SLACK_FACTOR, is_notice_worth_awaiting
 
 
 @dataclass(eq=False)
@@ -47,6 +47,7 @@ class Takeovers:
     _slow_nodes: SlowNodes
     by_group: dict[int, Takeover]
     paused_since: float | None = None
+    _notice_count: int = 0  # The takeovers from warned nodes that this coordinator has finished.
     _busy_target_ids: set[str] = field(default_factory=set)
     _source_captures: dict[int, CaptureSummary] = field(default_factory=dict)  # Of the last switch.
 
@@ -63,13 +64,21 @@ class Takeovers:
         ready_groups = self.list_ready_groups()
         if not ready_groups or self._checkpoints.hold is not None:
             return bool(ready_groups)
+        if self._is_notice_awaited():
+            # Without a shadow, the hold at the last safe moment takes no longer than a switch.
+            has_shadow = any(self.by_group[group].base_id for group in ready_groups)
+            return has_shadow and not self.can_delay_switch()
         if not self.can_delay_switch():
             return True
         is_awaited = any(item.is_precopying for item in self.by_group.values())
         return not (is_awaited or self._is_burst_open())
 
     def is_base_due(self) -> bool:
-        """Return whether shadows wait for a checkpoint. Preloads that end soon share it."""
+        """Return whether standbys wait for a checkpoint. Preloads that end soon share it."""
+        for takeover, owner in self._list_moves():
+            is_cut = self._checkpoints.started_at >= takeover.started_at
+            if not is_cut and self._precopy.needs_renewal(takeover, owner):
+                return True
         takeovers = self.by_group.values()
         times = [item.changed_at for item in takeovers if item.phase == "logging"]
         return bool(times) and (
@@ -82,9 +91,22 @@ class Takeovers:
         return all(itertools.starmap(self._precopy.has_time, self._list_ready_moves()))
 
     def has_failed_pull(self, checkpoint_id: str) -> bool:
-        """Return whether a standby has failed to load the checkpoint from its source."""
+        """Return whether a standby has failed or refused to load the checkpoint of a switch."""
         standbys = (self._members.get_instance(item.target) for item in self.by_group.values())
-        return any(item and item.failed_pull_id == checkpoint_id for item in standbys)
+        return any(
+            item and checkpoint_id in (item.failed_pull_id, item.refused_id) for item in standbys
+        )
+
+    def list_refused_groups(self) -> list[int]:
+        """Return the groups whose standby can load the hold only after their instance has ended."""
+        hold = self._checkpoints.hold
+        return [
+            group
+            for group, takeover in self.by_group.items()
+            if hold
+            and (standby := self._members.get_instance(takeover.target))
+            and standby.refused_id == hold.checkpoint_id
+        ]
 
     def has_time_for_switch(self) -> bool:
         """Return whether a switch of the ready groups can end before any last safe moment."""
@@ -181,6 +203,7 @@ class Takeovers:
                 continue
             del self.by_group[group]
             routes[group] = takeover.target
+            self._notice_count += _has_notice(self._map.get_owner(group))
             self._environment.output.append(
                 history.TakeoverFinished(
                     group=group,
@@ -205,8 +228,13 @@ class Takeovers:
         self._assign_standbys()
         for group, host in self._slow_nodes.choose_moves(self.by_group).items():
             self._start_standby(group, host, is_optional=True)
+        self._precopy.update_estimates(self._list_moves())
         for group, takeover in self.by_group.items():
             self._update_phase(group, takeover)
+        if self._checkpoints.get_cutting_attempt() is None and self.is_hold_due():
+            for takeover, owner in self._precopy.select_joining_moves(self._list_moves()):
+                if not self._must_defer(takeover, owner):
+                    self._end_precopy(takeover, owner)
         is_paused = self._checkpoints.get_captured_hold() is not None and any(
             owner.is_urgent and group not in self.by_group
             for group, owner in self.list_warned_owners()
@@ -268,14 +296,24 @@ class Takeovers:
         elif takeover.phase == "deferred" or not self._precopy.advance_takeover(
             takeover, standby, owner
         ):
-            is_target_busy = takeover.target.node_id in self._busy_target_ids
-            needs_links = is_target_busy or self._holds_unprotected_commit(owner)
-            is_deferred = needs_links and owner.slack_seconds > 0
-            takeover.enter_phase("deferred" if is_deferred else "copying", now)
+            self._end_precopy(takeover, owner)
+
+    def _end_precopy(self, takeover: Takeover, owner: Member) -> None:
+        if takeover.phase == "shadowing":
+            self._precopy.end_precopy(takeover)
+        is_deferred = self._must_defer(takeover, owner)
+        takeover.enter_phase("deferred" if is_deferred else "copying", self._environment.now)
+
+    def _must_defer(self, takeover: Takeover, owner: Member) -> bool:
+        is_target_busy = takeover.target.node_id in self._busy_target_ids
+        return owner.slack_seconds > 0 and (is_target_busy or self._holds_unprotected_commit(owner))
+
+    def _list_moves(self) -> list[tuple[Takeover, Member]]:
+        owners = ((item, self._map.get_owner(group)) for group, item in self.by_group.items())
+        return [(takeover, owner) for takeover, owner in owners if owner]
 
     def _list_ready_moves(self) -> list[tuple[Takeover, Member]]:
-        owners = ((group, self._map.get_owner(group)) for group in self.list_ready_groups())
-        return [(self.by_group[group], owner) for group, owner in owners if owner]
+        return [move for move in self._list_moves() if move[0].needs_hold]
 
     def _is_burst_open(self) -> bool:
         """Return whether a takeover has just started, or is about to be ready."""
@@ -286,6 +324,17 @@ class Takeovers:
             for item in self.by_group.values()
             if not item.is_speculative
         )
+
+    def _is_notice_awaited(self) -> bool:
+        """Return whether notices are so frequent that the ready takeovers wait for the next."""
+        environment, moves = self._environment, self._list_ready_moves()
+        if not (moves and all(_has_notice(owner) for _, owner in moves)):
+            return False
+        seconds_per_notice = intervals.estimate_seconds_per_notice(
+            environment.parameters, environment.now - environment.started_at, self._notice_count
+        )
+        stall_seconds = max(itertools.starmap(self._precopy.estimate_switch_seconds, moves))
+        return is_notice_worth_awaiting(stall_seconds, seconds_per_notice)
 
     def _holds_unprotected_commit(self, member: Member) -> bool:
         """Return whether the member has a commit's bundle that waits for its first copy."""
@@ -317,3 +366,7 @@ class Takeovers:
                     packed.append(group)
                 seen_ids.add(owner.node_id)
         return packed
+
+
+def _has_notice(member: Member | None) -> bool:
+    return member is not None and member.departure is not None and member.departure.kind == "notice"

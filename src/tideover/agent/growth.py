@@ -1,0 +1,61 @@
+"""Extrapolates a departing node's transfer time to the memory that its ranks use now."""
+
+import math
+import time
+
+from msgspec.structs import replace
+
+from tideover.agent.process_usage import read_descendants
+from tideover.protocol.messages import Measurements
+from tideover.support.tasks import run_in_thread
+
+SAMPLE_SECONDS = 0.5
+# The safety margin covers a growth of less than this share, or of less than this transfer time.
+MIN_GROWTH_SHARE = 0.25
+MIN_GROWTH_SECONDS = 1.0
+# A shorter transfer measures mostly latency, so its link is assumed to have at least this rate.
+MIN_MEASURED_SECONDS = 0.25
+PRIOR_BYTES_PER_SECOND = 125e6
+
+
+def read_rank_bytes() -> int:
+    """Return the anonymous resident memory of this node's ranks."""
+    return sum(item.anonymous_bytes for item in read_descendants().values() if item.role == "rank")
+
+
+class GrowthMeter:
+    """Compares resident sizes only with each other, since a bundle omits the pages of zeros."""
+
+    def __init__(self, link_bytes_per_second: float | None) -> None:
+        self._max_bytes_per_second = link_bytes_per_second or math.inf
+        self._captured_bytes: dict[str, int] = {}  # By checkpoint id.
+        self._loaded_bytes = self._rank_bytes = 0
+        self._sampled_at = -math.inf
+
+    async def note_capture(self, checkpoint_id: str, retained_ids: tuple[str, ...]) -> None:
+        """Record the ranks' size, and forget it for the checkpoints that are not retained."""
+        byte_count = await run_in_thread(read_rank_bytes)
+        sizes = self._captured_bytes.items()
+        self._captured_bytes = {key: size for key, size in sizes if key in retained_ids}
+        self._captured_bytes[checkpoint_id] = byte_count
+
+    async def note_load(self) -> None:
+        """The size after a load stands for that of any commit that this node has not captured."""
+        self._loaded_bytes = await run_in_thread(read_rank_bytes)
+
+    def extrapolate_costs(
+        self, costs: Measurements, committed_id: str, bundle_bytes: int, bytes_per_second: float
+    ) -> Measurements:
+        """Return `costs` for the present size. `bundle_bytes` is that of the newest commit."""
+        if time.monotonic() - self._sampled_at >= SAMPLE_SECONDS:
+            self._rank_bytes, self._sampled_at = read_rank_bytes(), time.monotonic()
+        committed_bytes = self._captured_bytes.get(committed_id, self._loaded_bytes)
+        if costs.transfer_seconds < MIN_MEASURED_SECONDS:
+            bytes_per_second = max(bytes_per_second, PRIOR_BYTES_PER_SECOND)
+        bytes_per_second = min(bytes_per_second, self._max_bytes_per_second)
+        added_bytes = self._rank_bytes - committed_bytes
+        min_bytes = max(MIN_GROWTH_SHARE * committed_bytes, MIN_GROWTH_SECONDS * bytes_per_second)
+        if added_bytes < min_bytes:
+            return costs
+        seconds = max(costs.transfer_seconds, (bundle_bytes + added_bytes) / bytes_per_second)
+        return replace(costs, transfer_seconds=seconds, has_grown=True)

@@ -1,0 +1,34 @@
+"""A departing node's transfer time follows the memory that its ranks use now."""
+
+import asyncio
+
+import pytest
+
+from tideover.agent import growth
+from tideover.protocol.messages import Measurements
+
+GB = 10**9
+
+
+def extrapolate(monkeypatch, sizes, measured_seconds, bytes_per_second, link_cap=None):
+    """`sizes` has the resident bytes at the commit's capture, at a later one, and now."""
+    monkeypatch.setattr(growth, "read_rank_bytes", iter(sizes).__next__)
+    meter = growth.GrowthMeter(link_cap)
+    asyncio.run(meter.note_capture("commit", ()))
+    asyncio.run(meter.note_capture("attempt", ("commit", "attempt")))
+    costs = Measurements(transfer_seconds=measured_seconds)
+    costs = meter.extrapolate_costs(costs, "commit", sizes[0] // 2, bytes_per_second)
+    return costs.transfer_seconds, costs.has_grown
+
+
+def test_growth_since_the_commit_crosses_the_link_at_the_measured_rate(monkeypatch):
+    assert extrapolate(monkeypatch, [2 * GB, 40 * GB, 41 * GB], 0.5, 2 * GB) == (20, True)
+
+
+def test_small_growth_and_pages_of_zeros_leave_the_measurement(monkeypatch):
+    assert extrapolate(monkeypatch, [40 * GB, 40 * GB, 45 * GB], 10, 2 * GB) == (10, False)
+
+
+@pytest.mark.parametrize(("link_cap", "expected_seconds"), [(None, 8), (10**7, 100)])
+def test_rate_of_an_empty_bundle_is_not_extrapolated(monkeypatch, link_cap, expected_seconds):
+    assert extrapolate(monkeypatch, [0, 0, GB], 0.02, 10**6, link_cap) == (expected_seconds, True)
