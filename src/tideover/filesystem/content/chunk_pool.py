@@ -97,9 +97,12 @@ class ChunkPool:
         self._has_work.set()
         return list(self._pending.values())
 
+    def has_room(self) -> bool:
+        """Return whether the store has caught up enough for another chunk."""
+        return self._compute_fill_share() < 1
+
     async def wait_for_room(self) -> None:
-        """Return when the store has caught up enough for another chunk."""
-        while self._compute_fill_share() >= 1:
+        while not self.has_room():
             self._has_room.clear()
             await self._has_room.wait()
 

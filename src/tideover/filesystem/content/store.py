@@ -107,8 +107,7 @@ class ContentStore:
         rest = memoryview(data)
         for index, start, end in split_range(offset, len(rest)):
             while self._dirty_bytes >= self._max_dirty_bytes:
-                await self._pool.wait_for_room()
-                self._seal_oldest_blocks()
+                await self._make_room()
             while len(block := self._get_block((inode, index))) > MAX_EXTENT_COUNT:
                 whole = await self.read(inode, index * BLOCK_BYTES, block[-1].end)
                 if self._get_block((inode, index)) is block:
@@ -155,6 +154,13 @@ class ContentStore:
         while self._dirty_blocks:
             self._seal_oldest_blocks()
         return self._tables.save()
+
+    async def _make_room(self) -> None:
+        """Seal up to half of the dirty bytes, since each upload interrupts the deferred writes."""
+        await self._pool.wait_for_room()
+        self._seal_oldest_blocks()
+        while self._dirty_bytes > self._max_dirty_bytes // 2 and self._pool.has_room():
+            self._seal_oldest_blocks()
 
     async def _read_absent(self, base: InputBase | None, index: int, extent: Extent) -> bytes:
         if extent.source:
