@@ -201,11 +201,7 @@ def query_part(context: Context, window: Window, rank: int) -> tuple[int, int, i
     check_argument(window.flavor != "DYNAMIC", "The window is dynamic.", ErrorClass.RMA_FLAVOR)
     own_rank, is_shared = _get_communicator(context, window).rank, window.flavor == "SHARED"
     if rank == PROC_NULL:
-        rank = (
-            next((rank for rank, size in enumerate(window.sizes) if size), 0)
-            if is_shared
-            else own_rank
-        )
+        rank = next((rank for rank, size in enumerate(window.sizes) if size), 0)
     check_ranks([rank], len(window.sizes))
     is_absent = not window.sizes[rank] and window.hints.get(b"alloc_shared_noncontig") == b"true"
     if is_absent or (not is_shared and rank != own_rank):
