@@ -103,7 +103,7 @@ def test_part_of_an_array_section_with_two_dimensions(library, tmp_path):
 def test_descriptors_and_logicals_of_other_compilers(library, tmp_path):
     executable = build_program(library, PROGRAMS / "descriptors.c", tmp_path, "-lmpifort")
 
-    assert run_ranks([executable], 1) == ["11 9 7 17 15 13 -1 \n" * 2 + "0001 0111 0110 0\n"]
+    assert run_ranks([executable], 1) == ["11 9 7 17 15 13 -1 \n" * 2 + "5 0001 0111 0110 0\n"]
 
 
 @use_libraries(MPICH_5, OPEN_MPI_5)

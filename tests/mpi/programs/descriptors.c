@@ -6,6 +6,9 @@
 
 void mpi_sendrecv_f08ts_(void *, int *, int *, int *, int *, void *, int *, int *, int *, int *, int *, void *, int *);
 void mpi_cart_create_f08_(int *, int *, int *, int *, int *, int *, int *);
+void mpi_op_create_f08_(void *, int *, int *, int *);
+
+static void add_by_reference(double **input, double **output, int *count, int *type) { **output += **input; }
 
 int main(void) {
     int self = MPI_COMM_SELF, type = MPI_DOUBLE, zero = 0, one = 1, six = 6, grid, size, coordinate;
@@ -24,6 +27,11 @@ int main(void) {
         for (int index = 0; index < 7; index++) printf("%g ", b[index]);
         puts("");
     }
+
+    int operation;
+    mpi_op_create_f08_(add_by_reference, &one, &operation, NULL);
+    MPI_Reduce_local(a + 2, a + 3, 1, type, operation);
+    printf("%g ", a[3]);
 
     /* -1 is true, and -2 is `.not.` of 1. */
     int flags[] = {-2, -2, -1, -1}, others[] = {0, 1, -2, 1}, is_periodic = -2;

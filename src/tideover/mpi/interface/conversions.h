@@ -225,6 +225,15 @@ static void run_fortran_operation(UserFunction *function, void *input, void *out
     function(input, output, &count, &(int64_t){export_handle(1, KIND_TYPE, datatype)});
 }
 
+/* A call has passed an array descriptor of Intel's compilers, as each reduction of their mpi_f08 does. */
+static _Atomic int has_intel_descriptors;
+
+/* Those compilers pass a `type(c_ptr), value` by reference. */
+HELPER void run_f08_operation(UserFunction *function, void *input, void *output, int64_t count, int64_t datatype) {
+    if (has_intel_descriptors) run_fortran_operation(function, &input, &output, count, datatype);
+    else run_fortran_operation(function, input, output, count, datatype);
+}
+
 static int64_t attribute_slots[ATTRIBUTE_SLOT_COUNT];
 
 /* The hidden arguments of the table of routines. */

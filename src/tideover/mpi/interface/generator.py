@@ -106,7 +106,7 @@ def _define_entry_points(routine: Routine, abi: Abi) -> Iterator[str]:
     symbols = {_Language.C: list_c_symbols(name), _Language.FORTRAN: list_fortran_symbols(name)}
     if name in ("Alloc_mem", "Win_allocate", "Win_allocate_shared", "Win_shared_query"):
         symbols[_Language.FORTRAN] += list_fortran_symbols(f"{name}_cptr")
-    f08_language = _Language.F08 if "address" in kinds else _Language.FORTRAN
+    f08_language = _Language.F08 if kinds & {"address", "operation_adapter"} else _Language.FORTRAN
     symbols.setdefault(f08_language, []).extend(list_f08_symbols(name, "f08"))
     if abi is MPICH and kinds & {"buffer", "location"}:
         symbols[_Language.F08_DESCRIPTORS] = list_f08_symbols(name, "f08ts")
@@ -162,7 +162,9 @@ class _EntryPoint:
 
     def _add_parameter(self, index: int, parameter: Parameter) -> None:
         kind, statements = parameter.kind, self.scalar_statements
-        if parameter.is_hidden:
+        if kind == "operation_adapter" and self.language is _Language.F08:
+            value = "run_f08_operation"
+        elif parameter.is_hidden:
             value = f"get_{kind}({self.is_fortran:d})"
         elif parameter.is_c_only and self.is_fortran:
             value = "0"

@@ -40,6 +40,7 @@ static void read_descriptor(const ArrayDescriptor *array, Section *section) {
         for (int axis = 0; axis < section->rank; axis++)
             section->axes[axis] = (Axis){array->flang.axes[axis].length, array->flang.axes[axis].stride};
     } else if (array->intel.flags & 1 && (uint64_t)array->intel.rank <= MAX_AXIS_COUNT) {
+        if (!has_intel_descriptors) has_intel_descriptors = 1;
         section->item_size = array->intel.item_size, section->rank = array->intel.rank;
         for (int axis = 0; axis < section->rank; axis++)
             section->axes[axis] = (Axis){array->intel.axes[axis].length, array->intel.axes[axis].stride};
