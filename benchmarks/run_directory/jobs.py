@@ -128,6 +128,7 @@ def run_job(options, executable, root):
             raise SystemExit(job.launcher.stderr)
         seconds = time.monotonic() - start_time
         print(f"  finish: {seconds:.2f} s; the largest process: {peak_mebibytes} MiB", flush=True)
+        print(f"  chunks in the store: {len(job.store.list_keys('chunks'))}", flush=True)
         digest = compute_tree_digest(job.output_path)
     shutil.rmtree(root)
     return digest

@@ -223,3 +223,14 @@ async def test_snapshot_after_a_cancelled_one_is_complete(job):
         task.cancel()
     group = await job.restore(await job.take_checkpoint())
     assert await group.contents.read(1, 0, len(data)) == data
+
+
+async def test_many_small_files_are_sealed_before_the_cut(job, monkeypatch):
+    monkeypatch.setattr(content_store, "MAX_DIRTY_BLOCK_COUNT", 10)
+    group = await job.start()
+    for inode in range(100):
+        await group.contents.write(inode, 0, b"%3d" % inode)
+    assert len(group.contents._dirty_blocks) <= 11
+    group = await job.restore(await job.take_checkpoint())
+    for inode in range(100):
+        assert await group.contents.read(inode, 0, 3) == b"%3d" % inode

@@ -77,7 +77,7 @@ class AgentLink:
         half_bytes = settings.max_unstored_bytes // 2  # For dirty blocks, and for pending chunks.
         self._pool = ChunkPool(self._call_agent, settings.work_directory, disk_bytes, half_bytes)
         self.host = HostView(settings, self._call_agent, self._report_problem)
-        self.contents = ContentStore(self._pool, self.host.read, half_bytes)
+        self.contents = ContentStore(self._pool, self.host.read, half_bytes, settings.group_size)
 
     async def run(self) -> None:
         """Serve until the agent closes the channel.

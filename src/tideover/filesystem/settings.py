@@ -24,6 +24,7 @@ class FileServerSettings(msgspec.Struct, frozen=True, kw_only=True):
     job_id: str
     group: int
     group_count: int
+    group_size: int = 1
     shared_directories: tuple[str, ...]  # The launch directory is the first.
     output_directory: str
     work_directory: str  # For the server's own files, on the node's disk.

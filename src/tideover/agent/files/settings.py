@@ -35,6 +35,7 @@ def create_server_settings(settings: NodeSettings, job_id: str, group: int) -> F
         job_id=job_id,
         group=group,
         group_count=settings.parameters.group_count,
+        group_size=settings.parameters.group_size,
         shared_directories=(program.launch_directory, *program.job_directories),
         output_directory=OUTPUT_DIRECTORY,
         unpublished_directories=(IMPORT_DIRECTORY, PHASE_DIRECTORY),

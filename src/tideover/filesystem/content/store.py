@@ -28,6 +28,10 @@ from tideover.filesystem.inputs.records import SPAN_BYTES
 from tideover.filesystem.tables import TableSet
 
 MAX_DIRTY_BYTES = 16 << 20
+# With less for each rank, concurrent writers' blocks are sealed before they are full.
+DIRTY_BYTES_PER_RANK = 3 * BLOCK_BYTES // 2
+# Beyond this, blocks are sealed early, so that a cut does not seal all of many small files.
+MAX_DIRTY_BLOCK_COUNT = 4096
 # A block with more extents is read and written whole at its next change.
 MAX_EXTENT_COUNT = 256
 # New blocks of at most this size share a chunk. Appends do not: the reader of one growing file
@@ -46,8 +50,11 @@ class _DirtyBlock:
 class ContentStore:
     """An unknown inode is all holes. Calls may be concurrent, may wait, and raise no `OSError`."""
 
-    def __init__(self, pool: ChunkPool, read_input: ReadInput, max_dirty_bytes: int) -> None:
-        self._max_dirty_bytes = min(max_dirty_bytes, MAX_DIRTY_BYTES)
+    def __init__(
+        self, pool: ChunkPool, read_input: ReadInput, max_dirty_bytes: int, rank_count: int
+    ) -> None:
+        needed_bytes = max(MAX_DIRTY_BYTES, rank_count * DIRTY_BYTES_PER_RANK)
+        self._max_dirty_bytes = min(max_dirty_bytes, needed_bytes)
         self._pool = pool
         self._read_input = read_input
         self._dirty_blocks: OrderedDict[BlockKey, _DirtyBlock] = OrderedDict()  # Oldest first.
@@ -108,6 +115,8 @@ class ContentStore:
         for index, start, end in split_range(offset, len(rest)):
             while self._dirty_bytes >= self._max_dirty_bytes:
                 await self._make_room()
+            if len(self._dirty_blocks) > MAX_DIRTY_BLOCK_COUNT and self._pool.has_room():
+                self._seal_oldest_blocks()
             while len(block := self._get_block((inode, index))) > MAX_EXTENT_COUNT:
                 whole = await self.read(inode, index * BLOCK_BYTES, block[-1].end)
                 if self._get_block((inode, index)) is block:
