@@ -16,7 +16,7 @@ def is_python(executable: str) -> bool:
 def resolve_libraries(executable: str, variables: dict[str, str]) -> dict[str, Path]:
     """Return the executable's libraries by name. Raise `ConfigurationError` if one is missing."""
     result = subprocess.run(
-        ["ldd", executable],
+        ["ldd", os.path.realpath(executable)],  # As for `execve`, that path is $ORIGIN.
         capture_output=True,
         env={**os.environ, **variables, "LC_ALL": "C"},
         check=False,
