@@ -25,6 +25,13 @@ from tests.harness.operations import (
 )
 
 EMPTY_IMAGE_BYTES = 2_600_000
+STATE_BYTES = 10_000_000
+# docs/architecture.md: without a disk, and during a long flush, a node needs 3 + 4d times the
+# state, of which the ranks use 1. The share d of the state changes between two checkpoints.
+DOCUMENTED_CACHE = f"{2 * STATE_BYTES + 4 * (STATE_BYTES - EMPTY_IMAGE_BYTES)}B"
+with_cache_sizes = pytest.mark.parametrize(
+    "cache_memory", [DOCUMENTED_CACHE, "200MB"], ids=["fault", "control"]
+)
 
 
 def build_field_model(job, image_megabytes, step="", end="", step_count=UNBOUNDED_STEP_COUNT):
@@ -157,9 +164,9 @@ def test_compressed_pages_are_restored_on_nodes_without_a_disk(job):
 
 
 def start_agents_without_disk(job, agent_count, cache_memory, *options):
-    """Start agents with 10 MB of state each, and a flush that outlasts several commits."""
+    """Start agents with `STATE_BYTES` each, and a flush that outlasts several commits."""
     require_mount_namespaces()
-    build_field_model(job, 10)
+    build_field_model(job, STATE_BYTES // 10**6)
     agents = []
     for index in range(agent_count):
         directory = job.root / f"node{index}"
@@ -184,15 +191,14 @@ def assert_notice_ends_no_other_agent(agents, status, expected_message):
     assert not re.findall("revoking|evicting", read_messages(agents))
 
 
-@pytest.mark.parametrize("cache_memory", ["65MB", "200MB"], ids=["fault", "control"])
+@with_cache_sizes
 def test_notice_without_spare_fits_in_documented_cache(job, cache_memory):
-    """With a cache of 65 MB, a node has room for 7.5 times its state. The manual requires 7.4."""
     agents = start_agents_without_disk(job, 4, cache_memory, "--notice", "8s")
     status = job.wait_for_step(200, "committed_step")
     assert_notice_ends_no_other_agent(agents, status, "outlived its notice")
 
 
-@pytest.mark.parametrize("cache_memory", ["65MB", "200MB"], ids=["fault", "control"])
+@with_cache_sizes
 def test_takeover_in_store_outage_fits_in_documented_cache(job, cache_memory):
     """A spare is ready. The nodes hold the flush, the commit and the pending commit."""
     start_file_server(job)
