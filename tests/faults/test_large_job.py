@@ -27,7 +27,7 @@ def compute_node_count():
 def test_reclaims_a_squeeze_and_losses(job):
     node_count = compute_node_count()
     job.workload = Workload(
-        steps=50 + TIMEOUT_SECONDS,
+        steps=0,
         step_seconds=0.3,
         state_bytes=20_000,
         output_interval=25,
@@ -48,6 +48,8 @@ def test_reclaims_a_squeeze_and_losses(job):
     ):
         inject_fault()
         sequence.wait_for_commits()
+    # Every link and every file is used again after the last fault.
+    job.wait_for_step(sequence.status.step + job.workload.all_to_all_interval + 1)
     summary = job.verify()
 
     moved_count, lost_count = 1 + node_count // SQUEEZE_SHARE, 1 + bool(coordinator.ranks)

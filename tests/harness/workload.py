@@ -5,11 +5,12 @@ import json
 import math
 import tempfile
 from collections import Counter
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 
 from tests.harness.commands import TIMEOUT_SECONDS, read_files
 from tests.harness.driver import PROGRAMS, JobDriver
+from tests.harness.gated_jobs import read_step_count
 from tideover.protocol import history
 
 WORKLOAD_PATH = PROGRAMS / "workload.py"
@@ -98,7 +99,8 @@ class FaultDriver(JobDriver):
         self.launcher.wait(3 * TIMEOUT_SECONDS)
         summary = self.finish()
         files, lines = self.read_results()
-        expected_files, expected_lines = run_uninterrupted(self.workload, self.rank_count)
+        workload = replace(self.workload, steps=self.workload.steps or read_step_count(self))
+        expected_files, expected_lines = run_uninterrupted(workload, self.rank_count)
         names = files.keys() | expected_files.keys()
         wrong_names = [name for name in names if files.get(name) != expected_files.get(name)]
         assert not wrong_names, f"files differ from the uninterrupted run's: {wrong_names}"

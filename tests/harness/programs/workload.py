@@ -17,7 +17,7 @@ WINDOW_LENGTH = 64
 MULTIPLIER = np.uint64(6364136223846793005)
 
 parser = argparse.ArgumentParser()
-parser.add_argument("--steps", type=int, required=True)
+parser.add_argument("--steps", type=int, required=True, help="0 to run until the release")
 parser.add_argument("--state-bytes", type=int, required=True, help="of each ordinary rank")
 parser.add_argument("--large-rank-factor", type=int, default=3, help="for the state of rank 1")
 parser.add_argument("--output-interval", type=int, default=10, help="in steps")
@@ -61,11 +61,14 @@ def advance(state, step):
     if step % (20 * arguments.output_interval) == 0:
         np.save(job.output_directory / f"window-{step}-{rank}.npy", window)
     if not gate.is_released():
-        is_slow = step >= arguments.steps - arguments.slow_steps
+        is_slow = arguments.steps and step >= arguments.steps - arguments.slow_steps
         time.sleep(1.0 if is_slow else arguments.step_seconds)
 
 
-job.run(advance, state, step_count=arguments.steps)
+if arguments.steps:
+    job.run(advance, state, step_count=arguments.steps)
+else:
+    gate.run_until_gate(job, advance, state)
 digests = comm.gather(hashlib.sha256(state["field"]).hexdigest() + state["average"].hex())
 if rank == 0:
     result = hashlib.sha256("".join(digests).encode()).hexdigest()
