@@ -23,7 +23,7 @@ def test_library_that_selects_other_code_after_a_resume_is_exact_or_stops_the_jo
     require_success(compiler, "the library is built")
     job.write_program(
         setup='import ctypes; library = ctypes.CDLL("./kernel.so")',
-        step='if step == 199: state["u"] += library.get_lane_count()',
+        step='if step == 199: gate.pass_gate(comm); state["u"] += library.get_lane_count()',
     )
     expected, options = job.run_reference(), ("--cpu-level", "x86-64-v2")
     first = job.start_model(*options)

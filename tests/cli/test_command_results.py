@@ -148,7 +148,7 @@ def test_drain_does_not_report_suspended_node_as_exited(job, has_fault):
 @pytest.mark.parametrize("has_fault", [True, False], ids=["fault", "control"])
 def test_logs_has_lines_of_node_that_leaves_during_store_outage(job, has_fault):
     """A node has no store access from shortly before its notice."""
-    job.write_program(step='print(f"line {comm.rank} {step}.")', step_count=500)
+    job.write_program(step='print(f"line {comm.rank} {step}.")', step_count=500, is_held=True)
     proxy = TcpProxy(start_file_server(job))
     agent = job.start_model_agent()
     require_precondition(job.wait_for_status(lambda item: item.nodes), "a coordinator")
@@ -160,6 +160,8 @@ def test_logs_has_lines_of_node_that_leaves_during_store_outage(job, has_fault):
         proxy.close()
     time.sleep(1)
     warned_agent.process.terminate()
+    warned_agent.wait()
+    job.gates.release()
     assert agent.wait(2 * TIMEOUT_SECONDS) == 0, agent.describe_result()
     text = job.try_command("logs").stdout
     missing_count = 2 * 500 - text.count("] line ")

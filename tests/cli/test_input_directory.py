@@ -3,17 +3,19 @@
 import pytest
 
 from tests.harness.commands import TIDEOVER
+from tideover.protocol import history
 
 
 @pytest.mark.parametrize("writes_bytecode", [True, False], ids=["bytecode", "control"])
 def test_job_with_own_module_in_input_directory_survives_reclaim(job, writes_bytecode):
     (job.directory / "physics.py").write_text("GRAVITY = 9.81\n")
-    job.write_program(setup="import physics")
+    job.write_program(setup="import physics", is_held=True)
     expected = job.run_reference()
     job.environment.pop("PYTHONPYCACHEPREFIX", None)
     job.environment["PYTHONDONTWRITEBYTECODE"] = "" if writes_bytecode else "1"
     launcher = job.start_model("--input", ".")
     job.reclaim_node(job.wait_for_step(40))
+    job.wait_for_events(history.TakeoverFinished)
     job.assert_output(launcher, expected)
 
 

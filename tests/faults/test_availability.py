@@ -238,7 +238,7 @@ def list_staged_files(store):
 
 
 def kill_node_during_upload(job, status):
-    """Kill the first node that has a staged file open, unless the job ends without one."""
+    """Kill the first node that has a staged file open."""
     nodes = [job.list_node_processes(node) for node in status.nodes]
     launcher = job.job_commands[0]
     deadline = time.monotonic() + TIMEOUT_SECONDS
@@ -255,6 +255,7 @@ def kill_node_during_upload(job, status):
         send_signal(all_processes, signal.SIGCONT)
         if writer:
             return
+    require_precondition(False, "a node has a staged file open")
 
 
 def list_open_names(processes):
@@ -269,10 +270,12 @@ def test_clean_removes_partial_upload_of_killed_node(job):
     job.write_program(
         setup='state["field"] = np.random.default_rng(comm.rank).random(8_000_000)',
         step='state["field"][::100] += 1',
+        is_held=True,
     )
     launcher = job.start_model("--checkpoint-interval", "500ms", "--store-interval", "1s")
     status = job.wait_for_step(5)
     kill_node_during_upload(job, status)
+    job.gates.release()
     assert launcher.wait() == 0, launcher.describe_result()
     for path in list_staged_files(job.store_path):
         os.utime(path, (time.time() - 86_400,) * 2)  # Satisfies a minimum age for the deletion.
