@@ -28,6 +28,9 @@ HARDWARE_SKIP_REASONS = (
     "needs namespaces and /dev/fuse",
 )
 
+# These have the longest tests among those that run a job.
+SLOW_DIRECTORIES = ("veros", "compatibility", "corpus", "faults", "end_to_end")
+
 # By default, an example that takes over 200 ms fails, and each run draws other examples.
 hypothesis.settings.register_profile(
     "repeatable",
@@ -80,6 +83,20 @@ def pytest_runtest_protocol(item):
             return (yield)
         finally:
             fcntl.flock(lock_file, fcntl.LOCK_UN)  # A forked child may still have the descriptor.
+
+
+def pytest_collection_modifyitems(items):
+    """Workers take the tests in this order, so that no long test starts near the end."""
+
+    def get_sort_key(item):
+        directory = item.path.parent.name
+        return (
+            bool(item.get_closest_marker("exclusive")),
+            "job_root" not in item.fixturenames,
+            (*SLOW_DIRECTORIES, directory).index(directory),
+        )
+
+    items.sort(key=get_sort_key)
 
 
 def pytest_collection_finish():
