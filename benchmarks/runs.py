@@ -113,9 +113,11 @@ def run_under_mpiexec(node_count, ranks_per_node, arguments):
     return run_stencil(prefix, arguments, environment=create_mpich_environment(node_count))
 
 
-def create_tideover_command(node_count, ranks_per_node, options, directory, trace=None):
+def create_tideover_command(
+    node_count, ranks_per_node, options, directory, trace=None, python=PYTHON
+):
     """Return the command up to the program. Its store, summary and trace are in `directory`."""
-    command = [PYTHON, "-m", "tideover", "run", "--nodes", node_count]
+    command = [python, "-m", "tideover", "run", "--nodes", node_count]
     command += ["--ranks-per-node", ranks_per_node, "--store", directory / "store"]
     command += ["--job", JOB_NAME, "--summary", directory / "summary.json", *options]
     if trace is not None:

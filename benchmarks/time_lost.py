@@ -109,7 +109,8 @@ def print_seconds_per_fault(results):
 
 def print_result(result):
     print(
-        "seed {seed}: {wall_seconds:.2f} s, {step_count} steps, digest correct, "
+        "seed {seed}: {wall_seconds:.2f} s, mpiexec {reference_wall_seconds:.2f} s, "
+        "{step_count} steps, digest correct, "
         "{node_hours:.2f} node-hours, {capacity_seconds:.2f} s without capacity".format(**result)
     )
     print("  seconds by cause:", format_items(result["seconds_by_cause"], ".2f"))

@@ -45,8 +45,6 @@ def serve_directory(
 ) -> None:
     """Serve DIRECTORY until SIGINT or SIGTERM, and print its URL for --store."""
     # Imported here, so that other commands do not load aiohttp.
-    import uvloop
-
     from tideover.store.file_server.server import FileServer
 
     host, port = parse_listen_address(listen)
@@ -74,4 +72,4 @@ def serve_directory(
             await server.stop()
 
     ignore_scheduler_signals()  # The agents' final save needs the server.
-    uvloop.run(serve_until_signal())
+    asyncio.run(serve_until_signal())

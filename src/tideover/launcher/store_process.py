@@ -8,7 +8,6 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
-import uvloop
 
 from tideover.errors import StoreError
 from tideover.launcher.fork_messages import MAX_MESSAGE_BYTES
@@ -92,4 +91,4 @@ if __name__ == "__main__":
     # A batch system signals every process, and the final save still needs the server.
     for signal_number in (signal.SIGHUP, signal.SIGINT, *NOTICE_SIGNALS):
         signal.signal(signal_number, signal.SIG_IGN)
-    uvloop.run(serve(*connect_to_launcher(ServerSettings)))
+    asyncio.run(serve(*connect_to_launcher(ServerSettings)))

@@ -49,8 +49,9 @@ def measure_inputs(
         "pause_seconds": _find_median(spans.pause_seconds),
         "flush_slowdown": slowdowns.get("flush"),
     }
-    if flush_seconds := _find_median_length(spans.flushes):
-        total_bytes = job.group_count * commit.largest_group_bytes
+    # Later flushes upload only the changes. The very first may precede the program's set-up.
+    if flush_seconds := max((end - start for start, end in spans.flushes[:3]), default=0.0):
+        total_bytes = sum(commit.group_bytes) or job.group_count * commit.largest_group_bytes
         values["store_bytes_per_second"] = total_bytes / flush_seconds
     if copy_seconds := _find_median_length(spans.copies):
         transfer_seconds = copy_seconds / copy_count

@@ -24,6 +24,8 @@ UNKNOWN_OUTPUT_DIRECTORY_NAME = "unknown-output"
 # publications as it had been growing.
 MAX_EAGER_BYTES = 1 << 20
 BATCH_FILE_COUNT = 1024
+# Of the final output. Each publisher lists all of it, and the chunks are in the store anyway.
+MAX_PUBLISHER_COUNT = 64
 
 Guard = Callable[[], bool]
 
@@ -144,9 +146,12 @@ class FinalPublisher:
 
     def publish(self, group: int, group_count: int) -> None:
         """Raise `SupersededError` once the guard returns False."""
-        store, paths = self._store, select_share(self._tree.files, group, group_count)
+        store, group_count = self._store, min(group_count, MAX_PUBLISHER_COUNT)
         check_guard(self._guard)
         store.fence_guarded_writes(self._output_id)
+        if group >= group_count:
+            return
+        paths = select_share(self._tree.files, group, group_count)
         stored_paths = self._remove_surplus_files(paths, group, group_count)
         append_receipt(store, self._job_id, dict.fromkeys(paths - self._completed_paths, ANNOUNCED))
         map_in_threads(

@@ -62,6 +62,8 @@ class ServerState:
     replies: ReplyLog
     buckets: dict[str, Bucket] = field(default_factory=dict)
     uploads: dict[str, MultipartUpload] = field(default_factory=dict)
+    # Many threads that list at once contend for the interpreter's lock, until all of them time out.
+    listing_slots: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(2))
     # Separate pools, so that a small request never queues behind bulk disk operations.
     small_executor: ThreadPoolExecutor = field(
         default_factory=lambda: ThreadPoolExecutor(32, "store-small")
@@ -314,11 +316,11 @@ class RequestHandler:
     async def _list_objects(self, bucket: Bucket) -> web.Response:
         query = self._request.query
         start_after = unquote(query.get("continuation-token", ""))
-        entries = await self._run(
-            lambda: bucket.list_page(
-                query.get("prefix", ""), start_after, "delimiter" not in query, LIST_PAGE_SIZE + 1
-            )
-        )
+        arguments = (query.get("prefix", ""), start_after, "delimiter" not in query)
+        async with self._state.listing_slots:
+            if self._request.transport is None:
+                raise ConnectionResetError("the client has timed out")
+            entries = await self._run(lambda: bucket.list_page(*arguments, LIST_PAGE_SIZE + 1))
         page = entries[:LIST_PAGE_SIZE]
         # The client's parser needs the elements of each name to be adjacent.
         elements = [_format_object(key, status) for key, status in page if status]

@@ -24,7 +24,8 @@ _SHUTDOWN_TIMEOUT_SECONDS = 0.2
 class FileServer:
     """Serves `directory`, so that `open_store` finds the same jobs under its URL and its path.
 
-    Uploads and downloads together are limited to `bandwidth_bytes_per_second`.
+    Uploads and downloads together are limited to `bandwidth_bytes_per_second`. Do not run it on
+    uvloop, which accepts one connection in each iteration, so that a busy server admits no client.
     """
 
     def __init__(
