@@ -67,8 +67,8 @@ def test_a_takeover_costs_a_transfer_and_a_restore():
 
 @pytest.mark.parametrize(
     ("notice_seconds", "wait_share", "stall_seconds"),
-    # The shadow of the fourth case replays for 86 - 10 - 5 - 1.25 * (5 + 1) seconds.
-    [(45, 0.5, 10), (60, 0.5, 5), (120, 0, 5), (120, 0.04, 5 - 0.04 * 63.5), (120, 0.5, 0)],
+    # The shadow of the fourth case replays for 86 - 10 - 7 - 1.25 * (7 + 1) seconds.
+    [(45, 0.5, 10), (60, 0.5, 5), (120, 0, 5), (120, 0.04, 7 - 0.04 * 59), (120, 0.5, 0)],
     ids=["hold", "preload", "shadow_without_waits", "late_shadow", "shadow"],
 )
 def test_a_longer_notice_shortens_the_stall(notice_seconds, wait_share, stall_seconds):

@@ -52,6 +52,7 @@ class _Move:
         assigned_at: When the group got a spare.
         ready_at: From when the job stalls for the move.
         is_switch: That stall needs no checkpoint.
+        preloaded_at: From when the standby has the newest commit, if it has time for that.
         shadow_at: From when the standby's shadow needs a checkpoint.
     """
 
@@ -64,6 +65,7 @@ class _Move:
     assigned_at: float | None = None
     ready_at: float = math.inf
     is_switch: bool = False
+    preloaded_at: float = math.inf
     shadow_at: float = math.inf
     hold_seconds: float = 0.0
     done_at: float = math.inf
@@ -268,9 +270,9 @@ class Simulation:
             self._counts["takeover"] += 1
             # The hold's copies wait for the move.
             copied_at = now + (timing.holder_count - 1) * timing.transfer_seconds
-            if move.is_switch:  # The preload, and the replica that the replacement must hold.
+            if move.preloaded_at < math.inf:  # With the replica that the replacement must hold.
                 self._charge("takeovers", 2 * self._inputs.replication_seconds)
-            elif self._commit_at < math.inf:
+            if not move.is_switch and self._commit_at < math.inf:
                 self._commit_at = max(self._commit_at, copied_at)
             self._nodes.record_departure(min(move.deadline, copied_at))
 
@@ -330,7 +332,11 @@ class Simulation:
     def _schedule_copy(self, move: _Move, assigned_at: float) -> None:
         now, inputs, timing = self._now, self._inputs, self._timing
         switch = None if self._is_held else timing.plan_switch(move.safe_until - now)
-        move.is_switch = switch is not None
+        move.is_switch = switch is not None and not timing.awaits_notices
+        move.preloaded_at = now + timing.transfer_seconds if switch else math.inf
+        if switch and timing.awaits_notices:
+            move.ready_at = move.safe_until
+            return
         if switch:
             move.shadow_at = now + switch.shadow_delay_seconds
             move.ready_at, move.hold_seconds = now + switch.delay_seconds, switch.stall_seconds
@@ -358,8 +364,15 @@ class Simulation:
             self._is_held = True
             self._start_checkpoint("takeovers", is_hold=True)
             self._commit_at += self._timing.transfer_seconds
+        for move in self._moves if self._timing.awaits_notices else ():
+            if move.preloaded_at < move.done_at == math.inf and move.assigned_at is not None:
+                move.ready_at = now
+                move.done_at = now + self._timing.compute_shared_stall(
+                    move.preloaded_at - now, len(self._moves)
+                )
         for move in ready:
-            move.done_at = min(move.done_at, now + move.hold_seconds)
+            if move.done_at == math.inf:
+                move.done_at = now + move.hold_seconds
         is_waiting = any(move.assigned_at is None for move in urgent)
         self._stall_cause = "capacity" if is_waiting else "takeovers"
         return True

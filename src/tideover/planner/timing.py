@@ -28,6 +28,7 @@ class Timing:
     Attributes:
         costs: What the coordinator would measure.
         change_seconds: The transfer of one node's changed pages. `transfer_seconds` is that of all.
+        awaits_notices: A ready takeover waits until its last safe moment, so that others join it.
         commit_seconds: From the start of a cut to its record.
         background_seconds: What the copies of one checkpoint cost the running ranks.
     """
@@ -56,6 +57,10 @@ class Timing:
             transfer_seconds=self.transfer_seconds,
         )
         self.latency_seconds = takeover_policy.compute_commit_latency(self.costs)
+        warned_share = max(1 - inputs.sudden_share, 1e-9)
+        self.awaits_notices = takeover_policy.is_notice_worth_awaiting(
+            self.latency_seconds, inputs.reclaim_interval_seconds / warned_share
+        )
         self.holder_count = min(parameters.replica_count, inputs.node_count + inputs.spare_count)
         copy_count = self.holder_count - 1
         self.commit_seconds = inputs.step_seconds + inputs.pause_seconds
@@ -77,24 +82,39 @@ class Timing:
         slack_seconds -= preload_seconds
         if slack_seconds <= takeover_policy.PRECOPY_SLACK_FACTOR * self.latency_seconds:
             return None
-        lag_seconds = self.change_seconds
-        fixed_seconds = inputs.pause_seconds + inputs.restore_seconds
+        first_lag_seconds = self.change_seconds + inputs.restore_seconds
+        plain = Switch(math.inf, preload_seconds, inputs.pause_seconds + first_lag_seconds)
         if not (
             takeover_policy.is_shadow_worthwhile(self.costs)
             and slack_seconds > takeover_policy.SHADOW_SLACK_FACTOR * self.latency_seconds
         ):
-            return Switch(math.inf, preload_seconds, lag_seconds + fixed_seconds)
-        reserve_seconds = lag_seconds + 2 * inputs.pause_seconds + inputs.step_seconds
+            return plain
+        reserve_seconds = first_lag_seconds + 2 * inputs.pause_seconds + inputs.step_seconds
         replay_seconds = min(
-            slack_seconds - lag_seconds - takeover_policy.PRECOPY_SLACK_FACTOR * reserve_seconds,
+            slack_seconds
+            - first_lag_seconds
+            - takeover_policy.PRECOPY_SLACK_FACTOR * reserve_seconds,
             takeover_policy.MAX_SHADOW_TRANSFER_COUNT * self.transfer_seconds,
-            lag_seconds / inputs.wait_share if inputs.wait_share else 0.0,
+            first_lag_seconds / inputs.wait_share if inputs.wait_share else 0.0,
         )
         replay_seconds = max(0.0, replay_seconds)
-        stall_seconds = lag_seconds - inputs.wait_share * replay_seconds + fixed_seconds
+        lag_seconds = first_lag_seconds - inputs.wait_share * replay_seconds
+        if lag_seconds > takeover_policy.compute_break_even_lag(self.costs, first_lag_seconds):
+            return plain  # After a few useless shadows, the coordinator starts hardly any.
         return Switch(
-            preload_seconds, preload_seconds + lag_seconds + replay_seconds, stall_seconds
+            preload_seconds,
+            preload_seconds + first_lag_seconds + replay_seconds,
+            max(lag_seconds, inputs.pause_seconds) + inputs.restore_seconds,
         )
+
+    def compute_shared_stall(self, preload_seconds_left: float, warned_count: int) -> float:
+        """Return what a group with a standby needs of a hold that it joins.
+
+        With several warned nodes, the hold's copies share the link with the move.
+        """
+        seconds = max(0.0, preload_seconds_left) + min(2, warned_count) * self.change_seconds
+        seconds = min(self.transfer_seconds, seconds)
+        return self._inputs.pause_seconds + seconds + self._inputs.restore_seconds
 
     def compute_checkpoint_interval(self, seconds_per_loss: float) -> float:
         """Return the coordinator's choice for this estimate of the time between sudden losses."""
