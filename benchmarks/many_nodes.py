@@ -26,6 +26,7 @@ from tideover.protocol import history
 from tideover.support.units import parse_size
 
 MAX_REFERENCE_GROUP_SIZE = 50
+RESERVED_PID_COUNT = 2000
 
 
 def parse_options():
@@ -54,6 +55,11 @@ def read_process_bytes(process):
     return 1024 * (int(fields.get("Pss:", 0)) + int(fields.get("VmPTE:", 0)))
 
 
+def count_free_pids():
+    thread_count = int(Path("/proc/loadavg").read_text().split()[3].partition("/")[2])
+    return int(Path("/proc/sys/kernel/pid_max").read_text()) - thread_count
+
+
 class MemoryMonitor(threading.Thread):
     """Sums the descendants' memory by depth and name, once all ranks run."""
 
@@ -61,6 +67,7 @@ class MemoryMonitor(threading.Thread):
         super().__init__(daemon=True)
         self._rank_count, self._reserve_bytes = rank_count, reserve_bytes
         self.has_ended = threading.Event()
+        self._sampler = threading.Thread()
         self.byte_counts, self.process_counts = Counter(), Counter()
         self._initial_bytes = self._least_bytes = psutil.virtual_memory().available
 
@@ -70,16 +77,18 @@ class MemoryMonitor(threading.Thread):
         return self._initial_bytes - self._least_bytes
 
     def run(self):
-        while not self.has_ended.wait(2):
+        while not self.has_ended.wait(0.5):
             self._least_bytes = min(self._least_bytes, psutil.virtual_memory().available)
-            if self._least_bytes < self._reserve_bytes:
-                print(f"only {self._least_bytes} bytes of memory are left; killing the job")
+            free_pid_count = count_free_pids()
+            if self._least_bytes < self._reserve_bytes or free_pid_count < RESERVED_PID_COUNT:
+                print(f"killing the job: {self._least_bytes} bytes, {free_pid_count} pids are left")
                 for process in psutil.Process().children(recursive=True):
                     with contextlib.suppress(psutil.NoSuchProcess):
                         process.send_signal(signal.SIGKILL)
                 return
-            if not self.byte_counts:
-                self._sample_processes()
+            if not self._sampler.is_alive() and not self.byte_counts:
+                self._sampler = threading.Timer(3, self._sample_processes)
+                self._sampler.start()
 
     def _sample_processes(self):
         children = {}
@@ -90,7 +99,6 @@ class MemoryMonitor(threading.Thread):
             descendants += [(f"{depth} {process.info['name']}", process) for process in level]
             level = [child for process in level for child in children.get(process.pid, [])]
         if sum(kind.endswith("stencil") for kind, _ in descendants) >= self._rank_count:
-            self.has_ended.wait(5)  # For the first checkpoint.
             for kind, process in descendants:
                 with contextlib.suppress(OSError):
                     self.byte_counts[kind] += read_process_bytes(process)
