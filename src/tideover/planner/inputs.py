@@ -15,8 +15,9 @@ LAB_NODE_COUNT = 64
 LAB_SECONDS_PER_RECLAIM = 2400.0
 # The default costs are those of docs/performance.md with 32 ranks, in copies of a node's state.
 NODE_COPY_BYTES_PER_SECOND = 40e9 / 1.2
-PAUSE_COPIES = 0.85
-REPLICATION_COPIES = 2.5  # If every page changes.
+PAUSE_COPIES = 0.6
+REPLICATION_COPIES = 2.7  # If every page changes.
+VERIFICATION_COPIES = 1.3  # If none does: both holders hash the static pages.
 RESTORE_COPIES = 2.2
 CONTROL_SECONDS = 0.05
 # The growth of a takeover's stall with the node count.
@@ -87,9 +88,10 @@ def compute_default_costs(
     """Return the fields of `Inputs` that grow with the state or the fleet."""
     control_seconds = CONTROL_SECONDS + node_count * CONTROL_SECONDS_PER_NODE
     copy_seconds = state_bytes / NODE_COPY_BYTES_PER_SECOND
+    copy_count = REPLICATION_COPIES * changed_share + VERIFICATION_COPIES * (1 - changed_share)
     return {
         "pause_seconds": CONTROL_SECONDS + PAUSE_COPIES * copy_seconds,
-        "replication_seconds": REPLICATION_COPIES * changed_share * copy_seconds,
+        "replication_seconds": copy_count * copy_seconds,
         "restore_seconds": control_seconds + RESTORE_COPIES * copy_seconds,
     }
 
