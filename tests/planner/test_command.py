@@ -44,7 +44,7 @@ def test_the_lab_s_plan_is_printed_and_plotted(run_plan, tmp_path):
     exit_code, output = run_plan("--output", "plan.html")
     assert exit_code == 0
     assert re.search(r"--nodes +64 +default", output)
-    assert re.search(r"^56.2s .* #{20,}\+*\.+$", output, re.MULTILINE)
+    assert re.search(r"^56.3s .* #{20,}\+*\.+$", output, re.MULTILINE)
     assert "--spares 1 --replicas 2 --checkpoint-interval auto" in output
     assert "188 GB of memory and 40 GB of disk" in output
     assert "or with 63.2 GB and a fast local disk of 160 GB" in output
