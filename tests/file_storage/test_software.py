@@ -96,3 +96,15 @@ def test_removed_module_is_refused(machine, name):
     (machine.prefix / name).unlink()
     with pytest.raises(ConfigurationError, match=f"{name}' was edited, added or removed"):
         machine.join()
+
+
+def test_large_hand_copied_file_is_compared_by_content_if_its_time_differs(machine, monkeypatch):
+    monkeypatch.setattr(software, "REHASHED_LIMITS", (0, 0))
+    machine.join(is_new=True)
+    machine.install(time=2000).join()
+    with pytest.raises(ConfigurationError, match=r"local\.py' was edited"):
+        machine.install(time=2000, **{"local.py": "value = 2"}).join()
+    monkeypatch.setattr(software, "HASHED_LIMITS", (0, 0))
+    machine.install().join(is_new=True)
+    with pytest.raises(ConfigurationError, match=r"local\.py' has another modification time"):
+        machine.install(time=2000).join()

@@ -9,6 +9,7 @@ import os
 import sys
 import zlib
 from collections.abc import Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -26,9 +27,12 @@ from tideover.store.base import Store
 from tideover.support.checks import Check
 
 MAX_LISTED_COUNT = 10
-# The newest files without an installer are hashed up to these totals. Any other needs its mtime.
-MAX_HASHED_BYTES = 128 << 20
-MAX_HASHED_FILE_COUNT = 3000
+# The first node hashes the newest files without an installer, up to these bytes and this count.
+# Any other file needs its mtime.
+HASHED_LIMITS = (4 << 30, 50_000)
+# Every node hashes the newest of those, and the rest only if their mtimes differ.
+REHASHED_LIMITS = (128 << 20, 3000)
+HASHING_THREAD_COUNT = 8
 # These describe the machine, or are generated anew for each one.
 _SKIPPED_PATHS = {
     *SPECIAL_DIRECTORIES,
@@ -63,7 +67,10 @@ def check_software(store: Store, job_id: str, hidden_paths: Iterable[str], is_ne
     files = dict(_list_local_files(installation, _SKIPPED_PATHS.union(hidden_paths)))
 
     def encode_software() -> bytes:
-        _hash_newest_files(files)
+        paths = _select_newest_files(files, *HASHED_LIMITS)
+        with ThreadPoolExecutor(HASHING_THREAD_COUNT) as executor:
+            for path, digest in zip(paths, executor.map(_compute_digest, paths), strict=True):
+                files[path].digest = digest
         return zlib.compress(msgspec.msgpack.encode(Software(installation.packages, files)), 1)
 
     if is_new:
@@ -94,12 +101,19 @@ def _compare_packages(first: Mapping[str, str], present: Mapping[str, str]) -> l
 def _compare_files(
     first: Mapping[bytes, LocalFile], present: Mapping[bytes, LocalFile]
 ) -> list[str]:
+    rehashed_paths = set(_select_newest_files(first, *REHASHED_LIMITS))
+
     def is_equal(path: bytes) -> bool:
         if (expected := first.get(path)) is None:
             return False
-        if (file := present.get(path)) is None or expected.digest:
-            return bool(expected.digest) and expected.digest == _compute_digest(path, file)
-        return (file.size, file.mtime_seconds) == (expected.size, expected.mtime_seconds)
+        file = present.get(path)
+        is_untouched = file and (file.size, file.mtime_seconds) == (
+            expected.size,
+            expected.mtime_seconds,
+        )
+        if not expected.digest or (is_untouched and path not in rehashed_paths):
+            return bool(is_untouched)
+        return expected.digest == ((file and file.digest) or _compute_digest(path))
 
     def describe_difference(path: bytes) -> str:
         expected, file = first.get(path), present.get(path)
@@ -138,18 +152,19 @@ def _list_local_files(
         yield os.fsencode(path), LocalFile(-1, 0)
 
 
-def _hash_newest_files(files: Mapping[bytes, LocalFile]) -> None:
-    byte_count, paths = 0, sorted(files, key=lambda path: -files[path].mtime_seconds)
-    for path in paths[:MAX_HASHED_FILE_COUNT]:
-        if byte_count + files[path].size <= MAX_HASHED_BYTES:
+def _select_newest_files(
+    files: Mapping[bytes, LocalFile], max_bytes: int, max_count: int
+) -> list[bytes]:
+    byte_count, paths = 0, []
+    for path in sorted(files, key=lambda path: -files[path].mtime_seconds)[:max_count]:
+        if byte_count + files[path].size <= max_bytes:
             byte_count += files[path].size
-            files[path].digest = _compute_digest(path, None)
+            paths.append(path)
+    return paths
 
 
-def _compute_digest(path: bytes, file: LocalFile | None) -> bytes:
+def _compute_digest(path: bytes) -> bytes:
     """Return no bytes if `path` cannot be read."""
-    if file and file.digest:
-        return file.digest
     digest = xxhash.xxh3_128()
     try:
         with open(path, "rb", buffering=0) as stream:
