@@ -3,8 +3,10 @@
 import dataclasses
 import subprocess
 import sys
+from pathlib import Path
 
 from tests.image.driver import PROGRAM_DIRECTORY, Plan, run_plan
+from tideover.support.architecture import IS_AARCH64
 
 PROGRAMS = [
     "processes identity",
@@ -56,8 +58,17 @@ LONG_PROGRAMS = [
     "memory numba",
     "files netcdf",
     "handler.c",
+    "interruptions.c",
     "processes undumpable",
 ]
+
+
+def list_target_flags():
+    """With `-march=native` on AArch64, GCC 12 authenticates each return address twice."""
+    if not IS_AARCH64:
+        return ["-march=native"]
+    has_sve = "sve" in Path("/proc/cpuinfo").read_text().split()
+    return ["-march=armv8-a" + "+sve" * has_sve, "-mbranch-protection=standard"]
 
 
 def create_plan(programs, directory, **options):
@@ -68,7 +79,7 @@ def create_plan(programs, directory, **options):
         name, *arguments = program.split()
         if name.endswith((".c", ".f90")):
             executable = plan.launch_directory / name.partition(".")[0]
-            flags = ["-O3", "-march=native", "-fopenmp", "-frounding-math"]
+            flags = ["-O3", *list_target_flags(), "-fopenmp", "-frounding-math"]
             source = PROGRAM_DIRECTORY / name
             compiler = "gcc" if name.endswith(".c") else "gfortran"
             subprocess.run([compiler, *flags, source, "-o", executable, "-lm"], check=True)

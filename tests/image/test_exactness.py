@@ -11,6 +11,7 @@ from tests.image import corpus
 from tests.image.driver import run_plan
 from tideover.image import records
 from tideover.support import procfs
+from tideover.support.architecture import IS_AARCH64
 
 pytestmark = pytest.mark.usefixtures("kernel_support")
 
@@ -45,15 +46,22 @@ def test_ranks_that_have_exited_stay_exited(tmp_path):
     corpus.check_result(run_plan(plan), corpus.run_uninterrupted(plan))
 
 
+def replace_kernel(plan, metadata):
+    """Return the image of a node with another vDSO."""
+    image = records.decode_image(metadata)
+    for state in (process.state for process in image.processes if process.state):
+        state.address_space.vdso.parts = state.address_space.vdso.parts[1:]
+    return records.encode_image(image)
+
+
 def replace_kernel_and_processor(plan, metadata):
-    """Return the image of a node with another vDSO and other offsets in its XSAVE area."""
-    image, shift = records.decode_image(metadata), 192
+    """Like `replace_kernel`, and with other offsets in the XSAVE area."""
+    image, shift = records.decode_image(replace_kernel(plan, metadata)), 192
     image.register_layout = {
         component: (offset + shift, size)
         for component, (offset, size) in image.register_layout.items()
     }
     for state in (process.state for process in image.processes if process.state):
-        state.address_space.vdso.parts = state.address_space.vdso.parts[1:]
         for thread in state.threads:
             data = thread.context.extended_state
             data = data[:576] + b"\xff" * shift + data[576:]
@@ -63,7 +71,8 @@ def replace_kernel_and_processor(plan, metadata):
 
 def test_restore_adapts_to_another_vdso_and_register_layout(tmp_path):
     programs = ["processes clock_loop", "memory memory_files", "threads.c"]
-    check_exactness(programs, tmp_path, edit_image=replace_kernel_and_processor)
+    edit_image = replace_kernel if IS_AARCH64 else replace_kernel_and_processor
+    check_exactness(programs, tmp_path, edit_image=edit_image)
 
 
 def add_register_component(plan, metadata):
@@ -73,7 +82,9 @@ def add_register_component(plan, metadata):
 
 
 def test_running_signal_handler_returns_with_converted_registers(tmp_path):
-    check_exactness(["handler.c"], tmp_path, edit_image=add_register_component)
+    """On AArch64 it returns through the vDSO instead."""
+    edit_image = replace_kernel if IS_AARCH64 else add_register_component
+    check_exactness(["handler.c"], tmp_path, edit_image=edit_image)
 
 
 def check_signal_queue(plan, processes):

@@ -2,6 +2,7 @@
 
 import os
 import socket
+import struct
 import types
 
 import msgspec
@@ -10,12 +11,14 @@ import pytest
 from tests.image import corpus
 from tests.image.driver import run_plan
 from tideover.errors import CorruptDataError, ProgramError
-from tideover.image import RestoreError, arch, read_clocks, records
+from tideover.image import RestoreError, read_clocks, records
+from tideover.image.arch import aarch64, x86_64
 from tideover.image.descriptors import event_counters
 from tideover.image.descriptors.base import OpenDescription
 from tideover.image.descriptors.kinds import classify_description
 from tideover.support import procfs
 from tideover.support.address_space import get_first_runtime_descriptor
+from tideover.support.architecture import IS_AARCH64, MACHINE
 
 needs_sandbox = pytest.mark.usefixtures("kernel_support")
 
@@ -110,14 +113,46 @@ def test_unknown_kind_is_refused_by_name(path, name):
         classify_description(description, inspection)
 
 
+def change_architecture(plan, metadata):
+    image = records.decode_image(metadata)
+    image.architecture = "riscv64"
+    return records.encode_image(image)
+
+
+@needs_sandbox
+def test_restore_names_another_architecture(tmp_path):
+    plan = corpus.create_plan(["processes identity"], tmp_path, edit_image=change_architecture)
+    assert run_plan(plan).error == f"RestoreError: the image is for riscv64, not for {MACHINE}"
+
+
+@pytest.mark.parametrize(
+    ("mask", "vector_bytes", "message"),
+    [
+        (0b11, 16, "features that this one lacks: 0x2 of AT_HWCAP$"),
+        (0b01, 32, "had SVE vectors of 256 bits and .* this one has SVE vectors of 128 bits"),
+    ],
+)
+def test_other_aarch64_processor_is_refused(monkeypatch, mask, vector_bytes, message):
+    def encode_state(vector_bytes):
+        return struct.pack("<II8xH6x", 0x405, 16, vector_bytes)
+
+    monkeypatch.setattr(aarch64, "read_register_layout", lambda: {16: (0b101, 0), 26: (0, 0)})
+    template = encode_state(16)
+    assert aarch64.convert_extended_state(template, {16: (1, 0), 26: (0, 0)}, template) == template
+    layout = {16: (mask, 0), 26: (0, 0)}
+    with pytest.raises(RestoreError, match=message):
+        aarch64.convert_extended_state(encode_state(vector_bytes), layout, template)
+
+
+@pytest.mark.skipif(IS_AARCH64, reason="executes cpuid")
 def test_registers_that_the_processor_lacks_are_refused():
     component, state = 40, bytearray(1024)
     state[512:520] = (1 << component).to_bytes(8, "little")
     layout = {component: (576, 64)}
-    assert arch.convert_extended_state(bytes(state), layout, bytes(1024)) == bytes(1024)
+    assert x86_64.convert_extended_state(bytes(state), layout, bytes(1024)) == bytes(1024)
     state[576] = 1
     with pytest.raises(RestoreError, match="XSAVE component 40, which this CPU lacks"):
-        arch.convert_extended_state(bytes(state), layout, bytes(1024))
+        x86_64.convert_extended_state(bytes(state), layout, bytes(1024))
 
 
 @pytest.mark.parametrize(

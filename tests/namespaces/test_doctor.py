@@ -77,11 +77,17 @@ def test_denied_call_is_found(kernel_support, monkeypatch, call, requirement):
 
 def test_old_kernel_and_other_architecture_are_found(monkeypatch):
     monkeypatch.setattr(platform, "release", lambda: "5.4.0-150-generic")
-    monkeypatch.setattr(platform, "machine", lambda: "aarch64")
+    monkeypatch.setattr(platform, "machine", lambda: "ppc64le")
     assert [problem.describe().splitlines()[0] for problem in check_machine()] == [
         "tideover needs Linux 5.14 or later, but this is Linux 5.4.0-150-generic.",
-        "tideover needs an x86-64 CPU, but this CPU is aarch64.",
+        "tideover needs an x86-64 or AArch64 CPU, but this CPU is ppc64le.",
     ]
+
+
+def test_other_page_size_is_found(monkeypatch):
+    monkeypatch.setattr(os, "sysconf", {"SC_PAGE_SIZE": 65536}.get)
+    (problem,) = check_machine()
+    assert "but this kernel's pages have 64 KiB" in problem.describe()
 
 
 @pytest.mark.parametrize(

@@ -207,13 +207,14 @@ class Vdso(Record):
     """The vDSO that the C library found at `address`, and whose functions it calls.
 
     `parts` has the name, start and end of the kernel's mappings. It is empty if an earlier restore
-    has replaced them with ordinary pages.
+    has replaced them with ordinary pages. Signal handlers may then return to `return_addresses`.
     """
 
     address: int
     size: int
     pages: list[PageRun]
     parts: list[tuple[bytes, int, int]]
+    return_addresses: list[int] = []
 
 
 class AddressSpace(Record):

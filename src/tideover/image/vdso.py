@@ -2,6 +2,9 @@
 
 A restore on the same kernel moves the new process's vDSO to the former address. On another kernel
 it puts the former code there as ordinary pages, with a jump to the new function at each entry.
+
+The new vDSO then stays *parked* among the runtime's addresses. Where signal handlers return through
+it, each offset of that code has its own slot there, so that a later restore can provide it again.
 """
 
 import functools
@@ -20,7 +23,7 @@ from tideover.image.records import Vdso
 from tideover.image.state import Restoration
 from tideover.support import procfs
 from tideover.support.address_space import RUNTIME_ADDRESSES
-from tideover.support.libc import Call
+from tideover.support.libc import PAGE_SIZE, Call
 from tideover.support.procfs import Mapping
 from tideover.tracing.batch import CallBatch
 from tideover.tracing.stopped import StoppedProcess
@@ -28,7 +31,8 @@ from tideover.tracing.stopped import StoppedProcess
 _CODE_NAME = b"[vdso]"
 _NAME_PREFIXES = (b"[vvar", _CODE_NAME)
 _AT_SYSINFO_EHDR = 33
-_PARKING_ADDRESS = RUNTIME_ADDRESSES.stop - (1 << 30)
+_PARKING_ADDRESSES = RUNTIME_ADDRESSES[-1 << 30 :]
+_SLOT_BYTES_PER_OFFSET = 1 << 14  # Instructions are 4 bytes apart, so a slot has 64 KiB.
 _MREMAP_TO_ADDRESS = 3  # MREMAP_MAYMOVE | MREMAP_FIXED
 _MAP_FIXED = 0x10
 
@@ -58,7 +62,18 @@ def save_vdso(
     if code is None:
         raise RetryError(f"{owner} has moved or unmapped its vDSO")
     runs = pages.add_memory(section, process, [(code.start, code.end)])
-    return Vdso(code.start, code.end - code.start, runs, _list_parts(mappings))
+    vdso = Vdso(code.start, code.end - code.start, runs, _list_parts(mappings))
+    if arch.SIGNAL_RETURN_CODE and not vdso.parts:
+        vdso.return_addresses = [
+            item.start + _find_return_code(process.read_memory(item.start, item.end - item.start))
+            for item in procfs.read_mappings(process.pid)
+            if item.start in _PARKING_ADDRESSES and "x" in item.permissions
+        ]
+    return vdso
+
+
+def _find_return_code(code: bytes) -> int:
+    return code.index(arch.SIGNAL_RETURN_CODE)
 
 
 def is_whole_vdso(mappings: Sequence[Mapping]) -> bool:
@@ -81,7 +96,9 @@ def park_vdso(process: StoppedProcess, batch: CallBatch, mappings: Sequence[Mapp
     parts = _list_parts(mappings)
     start, end = _find_code(parts)
     code = process.read_memory(start, end - start)
-    return ParkedVdso(_add_move_calls(batch, parts, _PARKING_ADDRESS - parts[0][1]), code)
+    offset = start - parts[0][1] + _find_return_code(code) if arch.SIGNAL_RETURN_CODE else 0
+    address = _PARKING_ADDRESSES[offset * _SLOT_BYTES_PER_OFFSET]
+    return ParkedVdso(_add_move_calls(batch, parts, address - parts[0][1]), code)
 
 
 def _find_code(parts: list[Part]) -> tuple[int, int]:
@@ -103,12 +120,21 @@ def restore_vdso(
     restoration.calls.run()
     for offset, jump in _plan_jumps(bytes(saved_code), code, start):
         saved_code[offset : offset + len(jump)] = jump
+    _map_code(process, vdso.address, bytes(saved_code))
+    for address in vdso.return_addresses:
+        if not start <= address < start + len(code):
+            _map_code(
+                process, address & -PAGE_SIZE, bytes(address % PAGE_SIZE) + arch.SIGNAL_RETURN_CODE
+            )
+
+
+def _map_code(process: StoppedProcess, address: int, code: bytes) -> None:
     # The mapping of a file stays apart from its neighbours, so the next capture finds its size.
-    flags = mmap.MAP_SHARED | mmap.MAP_ANONYMOUS | _MAP_FIXED
-    leader.run_system_call(Call.MMAP, vdso.address, vdso.size, mmap.PROT_WRITE, flags, -1, 0)
+    flags, leader = mmap.MAP_SHARED | mmap.MAP_ANONYMOUS | _MAP_FIXED, process.leader
+    leader.run_system_call(Call.MMAP, address, len(code), mmap.PROT_WRITE, flags, -1, 0)
     with open_descriptor(f"/proc/{process.pid}/mem", os.O_WRONLY) as descriptor:
-        os.pwrite(descriptor, saved_code, vdso.address)
-    leader.run_system_call(Call.MPROTECT, vdso.address, vdso.size, mmap.PROT_READ | mmap.PROT_EXEC)
+        os.pwrite(descriptor, code, address)
+    leader.run_system_call(Call.MPROTECT, address, len(code), mmap.PROT_READ | mmap.PROT_EXEC)
 
 
 def _list_parts(mappings: Sequence[Mapping]) -> list[Part]:

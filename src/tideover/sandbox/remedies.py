@@ -11,7 +11,7 @@ from tideover.support import procfs
 
 class Requirement(enum.Enum):
     KERNEL = "Linux 5.14 or later"
-    ARCHITECTURE = "an x86-64 CPU"
+    ARCHITECTURE = "an x86-64 or AArch64 CPU"
     REGISTERS = "a CPU without the registers of SME and FP8"
     PAGES = "pages of 4 KiB and addresses of 48 bits"
     NAMESPACES = "root or user namespaces"
@@ -78,7 +78,7 @@ def describe_remedy(requirement: Requirement, host: Host) -> str:
     if requirement == Requirement.KERNEL:
         return "Use a newer system, such as Ubuntu 22.04, Debian 12 or RHEL 9."
     if requirement == Requirement.ARCHITECTURE:
-        return "Use a machine with an Intel or AMD CPU."
+        return "Use a machine with an Intel, AMD or 64-bit Arm CPU."
     if requirement == Requirement.REGISTERS:
         return "Use a CPU such as Graviton 2 to 4. Linux hides SME if it boots with arm64.nosme."
     if requirement == Requirement.PAGES:

@@ -2,6 +2,6 @@
 
 import os
 
-SUPPORTED_MACHINES = ("x86_64",)
+SUPPORTED_MACHINES = ("x86_64", "aarch64")
 MACHINE = os.uname().machine
 IS_AARCH64 = MACHINE == "aarch64"

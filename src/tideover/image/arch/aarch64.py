@@ -12,11 +12,12 @@ from tideover.tracing.batch import CallBatch
 USER_END_ADDRESS = 1 << 48
 EPOLL_EVENT = struct.Struct("<I4xQ")
 INVALID_INSTRUCTION = encode_instructions(0)  # udf #0
+SIGNAL_RETURN_CODE = aarch64.SIGNAL_RETURN_CODE
 VDSO_SYMBOL_PREFIX = "__kernel_"
 VDSO_REPLACEMENTS = {
     # The state that this function keeps in the process is particular to a kernel.
     "__kernel_getrandom": encode_instructions(0xD28022C8, 0xD4000001, 0xD65F03C0),
-    "__kernel_rt_sigreturn": aarch64.SIGNAL_RETURN_CODE,
+    "__kernel_rt_sigreturn": SIGNAL_RETURN_CODE,
 }
 
 # For AT_HWCAP and AT_HWCAP2, the lower and the upper 32 bits.

@@ -15,6 +15,7 @@ from tideover.tracing.stopped import StoppedProcess
 USER_END_ADDRESS = 0x7FFF_FFFF_F000
 EPOLL_EVENT = struct.Struct("<IQ")
 INVALID_INSTRUCTION = bytes.fromhex("0f0b")
+SIGNAL_RETURN_CODE = b""  # The C library has that, instead of the vDSO.
 VDSO_SYMBOL_PREFIX = "__vdso_"
 # The state that this function keeps in the process is particular to a kernel.
 VDSO_REPLACEMENTS = {"__vdso_getrandom": bytes.fromhex("b83e010000 0f05 c3")}

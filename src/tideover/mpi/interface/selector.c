@@ -45,7 +45,8 @@ __attribute__((constructor)) static void read_directory(int count, char **argume
         if ((value = remove_prefix(*environment, DIRECTORY_VARIABLE "="))) copy_string(directory, value);
 }
 
-EXPORT unsigned la_version(unsigned version) { return 1; }
+/* Version 2 changes no function of this library. On AArch64, glibc 2.35 and later accept only that. */
+EXPORT unsigned la_version(unsigned version) { return version < 2 ? version : 2; }
 
 /* Only the C library's soname gives the client itself. Any other name gives an empty library that
    needs that soname, so the loader finds a loaded client by name. Its inode changes at a restore. */
