@@ -6,7 +6,8 @@ from tideover.agent.cache.bundles import Bundle, BundleCache
 from tideover.protocol import events, history
 from tideover.protocol.cache import CacheState
 from tideover.protocol.instructions import StartFetch
-from tideover.protocol.messages import Source
+from tideover.protocol.messages import Measurements, Source
+from tideover.protocol.takeover_policy import is_shadow_worthwhile
 from tideover.store.checkpoints import PieceEntry, compute_bundle_digest
 
 
@@ -69,22 +70,37 @@ def test_corruption_of_a_replaced_copy_does_not_release_its_successor():
     asyncio.run(report_both_copies())
 
 
-def test_transfer_time_excludes_the_share_of_concurrent_fetches(monkeypatch):
+def measure_fetches(monkeypatch, *fetches):
+    """Return `transfer_seconds` after fetches of (bundle bytes, bytes on the link, seconds)."""
     key, clock = ("1-0-1", 0), MagicMock(return_value=0.0)
     context = MagicMock(received_bytes=0)
     context.cache.bundles, context.cache.has_all_pages = [key], AsyncMock()
 
-    async def fetch_beside_two_others(fetch, verify_entries):
-        context.received_bytes, clock.return_value = 300, 6.0
+    remaining_fetches = iter(fetches)
+
+    async def run_fetch(fetch, verify_entries):
+        bundle_bytes, link_bytes, seconds = next(remaining_fetches)
+        context.received_bytes += link_bytes
+        clock.return_value += seconds
         fetch.buffers[0] = MagicMock()
-        return [PieceEntry(100, "digest")]
+        return [PieceEntry(bundle_bytes, "digest")]
 
     monkeypatch.setattr(transfers, "time", MagicMock(monotonic=clock))
     monkeypatch.setattr(transfers, "Bundle", MagicMock())
-    monkeypatch.setattr(transfers.PeerFetch, "run", fetch_beside_two_others)
+    monkeypatch.setattr(transfers.PeerFetch, "run", run_fetch)
     node_transfers = transfers.Transfers(context)
+    for _ in fetches:
+        node_transfers.start_fetch(StartFetch(key, Source("peer", "address"), None))
+        asyncio.run(context.tasks.start.call_args.args[0])
+    return node_transfers.transfer_seconds
 
-    node_transfers.start_fetch(StartFetch(key, Source("peer", "address"), None))
-    asyncio.run(context.tasks.start.call_args.args[0])
 
-    assert node_transfers.transfer_seconds == 2.0
+def test_transfer_time_excludes_the_share_of_concurrent_fetches(monkeypatch):
+    assert measure_fetches(monkeypatch, (100, 300, 6.0)) == 2.0
+
+
+def test_small_bundle_of_the_start_does_not_prevent_a_shadow(monkeypatch):
+    """A rank's first image precedes its imports. The link carries 10 MB/s."""
+    seconds = measure_fetches(monkeypatch, (25_000, 25_000, 1 / 64), (30e6, 15e6, 1.5))
+    assert seconds == 3.0
+    assert is_shadow_worthwhile(Measurements(capture_seconds=0.03, transfer_seconds=seconds))
