@@ -22,7 +22,7 @@ def run_through_switch(sandbox_job, ranks, *faults):
     trace_path.write_text(json.dumps({"events": events}))
     sandbox_job.add_programs(PROGRAM)
     options = ("--spares=2", "--link-bandwidth=20MB/s", "--faults", trace_path)
-    sandbox_job.start(3, 1, *options, PROGRAM.name)
+    sandbox_job.start(3, 1, *options, *gated.FORCED_SHADOW, PROGRAM.name)
     job.wait_for_step(8)
     sandbox_job.commit()
     status = job.wait_for_status(lambda status: len(status.nodes) == 5)

@@ -14,6 +14,8 @@ FREQUENT_CHECKPOINTS = ["--checkpoint-interval", "0.3s"]
 RARE_CHECKPOINTS = ["--checkpoint-interval", "5m", "--store-interval", "1h"]
 # A test's losses reset their connections. A node that is merely starved must not count as lost.
 LONG_FAILURE_TIMEOUT = ["--failure-timeout", "30s"]
+# Otherwise a stall of any process makes the coordinator skip or drop a shadow, and its switch.
+FORCED_SHADOW = ["--takeover=live", "--notice=8m"]
 # The code after `job.run` runs in the second state.
 ACTIVE_STATES = ("running", "finishing")
 

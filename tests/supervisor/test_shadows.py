@@ -7,16 +7,14 @@ from tests.harness import gated_jobs as gated
 from tideover.protocol import history
 
 PROGRAM = Path(__file__).with_name("programs") / "shadowed_model.py"
-CANCELLED = "it was cancelled"
-MAX_TAKEOVER_COUNT = 8
 
 
-def start_model(sandbox_job, ranks_per_node, *arguments):
+def start_model(sandbox_job, ranks_per_node, *arguments, options=()):
     """Return after a commit of the model, which runs until `finish_and_compare`."""
     job = sandbox_job.job
     sandbox_job.add_programs(PROGRAM)
-    bandwidth = f"{10 * ranks_per_node}MB/s"
-    sandbox_job.start(2, ranks_per_node, "--link-bandwidth", bandwidth, PROGRAM.name, *arguments)
+    options = (*options, f"--link-bandwidth={10 * ranks_per_node}MB/s")
+    sandbox_job.start(2, ranks_per_node, *options, PROGRAM.name, *arguments)
     job.wait_for_step(8)
     sandbox_job.commit()
     job.output_path.with_name("inbox").mkdir(exist_ok=True)
@@ -24,27 +22,12 @@ def start_model(sandbox_job, ranks_per_node, *arguments):
 
 def reclaim_first_group(job):
     """Return the takeover's method and its `ShadowEnded` entries, after 20 further steps."""
-    takeover_count = len(job.list_takeover_methods())
-    end_count = len(job.read_events(history.ShadowEnded))
     status = gated.reclaim(job, gated.find_node(gated.wait_for_commit(job, 0), 0))
-    takeover = job.wait_for_events(history.TakeoverFinished, takeover_count + 1)[-1]
+    (takeover,) = job.wait_for_events(history.TakeoverFinished)
     # The standby records this after the end of its shadow.
     job.wait_for_events(history.Resumed, predicate=lambda item: item.node_id == takeover.target_id)
     job.wait_for_step(status.step + 20)
-    return takeover.method, job.read_events(history.ShadowEnded)[end_count:]
-
-
-def reclaim_until_shadow_ends(job):
-    """Return the method and the shadow's problem of the first takeover whose shadow ends itself.
-
-    After a stall of any process, the coordinator rightly starts no shadow or drops it.
-    tests/simulation/test_takeovers.py checks those decisions in virtual time.
-    """
-    for _ in range(MAX_TAKEOVER_COUNT):
-        method, ends = reclaim_first_group(job)
-        if ends and (method == "live" or ends[0].problem not in (None, CANCELLED)):
-            return method, ends[0].problem
-    raise AssertionError(f"no shadow ran to its end in {MAX_TAKEOVER_COUNT} takeovers")
+    return takeover.method, job.read_events(history.ShadowEnded)
 
 
 def finish_and_compare(sandbox_job, *arguments):
@@ -58,9 +41,10 @@ def finish_and_compare(sandbox_job, *arguments):
 
 
 def test_shadow_follows_messages_and_files_to_the_switch(sandbox_job):
-    start_model(sandbox_job, 2)
-    assert reclaim_until_shadow_ends(sandbox_job.job) == ("live", None)
+    start_model(sandbox_job, 2, options=gated.FORCED_SHADOW)
+    method, (end,) = reclaim_first_group(sandbox_job.job)
     finish_and_compare(sandbox_job)
+    assert (method, end.problem) == ("live", None)
 
 
 def test_shadow_that_diverges_costs_only_time(sandbox_job):
@@ -71,10 +55,10 @@ def test_shadow_that_diverges_costs_only_time(sandbox_job):
 
 
 def test_shadow_ends_before_it_uses_an_outside_socket(sandbox_job):
-    start_model(sandbox_job, 1, "socket")
-    _, problem = reclaim_until_shadow_ends(sandbox_job.job)
+    start_model(sandbox_job, 1, "socket", options=gated.FORCED_SHADOW)
+    _, (end,) = reclaim_first_group(sandbox_job.job)
     finish_and_compare(sandbox_job, "socket")
-    assert "socket" in problem
+    assert "socket" in end.problem
     steps = gated.read_trace(sandbox_job.job, 0)
     assert steps == list(range(len(steps)))
 

@@ -72,6 +72,7 @@ def create_parameters(
         or (store_bytes_per_second and _FLUSH_SHARE * store_bytes_per_second),
         skips_final_flush=options.skips_final_flush,
         uses_shadows=options.takeover != "copy",
+        forces_shadows=options.takeover == "live",
         keep_count=options.keep,
         keep_interval_seconds=options.keep_interval or 0.0,
         time_scale=time_scale,

@@ -352,7 +352,7 @@ class JobOptions:
         typer.Option(
             case_sensitive=False,
             help="With copy, no replacement runs as a shadow before it takes over. That is faster "
-            "if it shares its cores with the job. live is the same as auto.",
+            "if it shares its cores with the job. With live, one always does if the notice allows.",
         ),
     ] = "auto"
     skips_final_flush: Annotated[
