@@ -50,7 +50,8 @@ def test_every_node_is_replaced_in_turn(job):
 
 
 def test_without_a_replacement_the_job_commits_and_pauses(job):
-    arguments = ["--nodes", 2, "--notice", "8s", "--pack-delay", "never", *gated.GATED_STENCIL]
+    arguments = ["--nodes", 2, "--notice", "8s", "--pack-delay", "never"]
+    arguments += [*gated.LONG_FAILURE_TIMEOUT, *gated.GATED_STENCIL]  # The pause outlasts a stall.
     agents = [job.start_agent(*arguments) for _ in range(2)]
     status = gated.wait_for_progress(job, is_committed=False, spare_count=0)
     source = gated.find_node(status, 1)
