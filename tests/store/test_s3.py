@@ -118,8 +118,9 @@ def test_file_server_client_ignores_variables_for_other_services(monkeypatch):
 def test_long_timeouts_outlast_a_busy_server(open_bucket, monkeypatch):
     limits = dataclasses.replace(s3.LONG_LIMITS, read_timeout_seconds=0.5)
     monkeypatch.setattr(s3, "LONG_LIMITS", limits)
+    successes = [(200, b"1")] * 4  # The client misses one that a stall delays.
     with ScriptedServer(
-        [None, *[create_error_response(503, "SlowDown")] * 4, (200, b"1")]
+        [None, *[create_error_response(503, "SlowDown")] * 4, *successes]
     ) as server:
         store = open_bucket(server)
         store.has_long_timeouts = True
