@@ -29,7 +29,7 @@ def run_case(name, directory, step_count):
     weight, is_shared, busy_count = CASES[name]
     cpus = list(map(str, sorted(os.sched_getaffinity(0))[:3]))
     cpu_lists = [",".join(cpus)] * 3 if is_shared else cpus
-    program = [PROGRAM, str(step_count // (1 if name == "slow" else 2)), str(weight)]
+    program = [PROGRAM, str(step_count // (2 if name == "uneven" else 1)), str(weight)]
     keywords = {"cwd": directory, "env": os.environ | {"TIDEOVER_TOKEN": secrets.token_hex()}}
     with contextlib.ExitStack() as stack:
 
