@@ -1,6 +1,7 @@
 """The agent's services and the servers' storage on one event loop, with no mount."""
 
 import asyncio
+import contextlib
 import itertools
 import os
 import stat
@@ -58,6 +59,9 @@ class ObservedStore:
             self.refusal_count += 1
             raise StoreError("the store is unreachable")
         return getattr(self._store, name)
+
+    def batch_writes(self):
+        return contextlib.nullcontext(self)
 
     def put(self, key, data):
         self.__getattr__("put")(key, data)

@@ -142,15 +142,16 @@ class StoreChunk(Message, frozen=True):
     data: bytes
 
 
-class StoreCachedChunk(Message, frozen=True):
-    """As `StoreChunk`, with the descriptor of a file that has the chunk at `offset`.
+class StoreCachedChunks(Message, frozen=True):
+    """As `StoreChunk`, with the descriptor of a file that has the chunks.
 
-    The reply is an error message if the file's bytes are not those of `digest`.
+    The reply is an error message if the file's bytes are not those of a digest.
+
+    Attributes:
+        chunks: Each one's digest, offset and size, and whether this server has created it.
     """
 
-    digest: bytes
-    offset: int
-    size: int
+    chunks: list[tuple[bytes, int, int, bool]]
 
 
 class FetchChunk(Message, frozen=True):
@@ -200,7 +201,7 @@ class GetInboxEntry(Message, frozen=True):
 
 StoreRequest = (
     StoreChunk
-    | StoreCachedChunk
+    | StoreCachedChunks
     | FetchChunk
     | StartInputs
     | HashInputs

@@ -80,12 +80,12 @@ class StoreRequests:
 
         `file` has the descriptor that came with `request`.
         """
-        if self._is_shadow and isinstance(request, messages.StoreChunk | messages.StoreCachedChunk):
+        is_upload = isinstance(request, messages.StoreChunk | messages.StoreCachedChunks)
+        if self._is_shadow and is_upload:
             return b""
-        if isinstance(request, messages.StoreCachedChunk):
+        if isinstance(request, messages.StoreCachedChunks):
             assert file is not None
-            location = Location(file, request.offset, request.size)
-            return await self._context.call_store(self._upload_cached, request.digest, location)
+            return await self._context.call_store(self._upload_cached, request, file)
         if isinstance(request, messages.StartInputs):
             return b"%d" % await self._start_inputs()
         if isinstance(request, messages.HashInputs):
@@ -113,13 +113,15 @@ class StoreRequests:
             await delay.sleep()
         return tail.run_index
 
-    def _upload_cached(self, digest: bytes, location: Location) -> bytes:
+    def _upload_cached(self, request: messages.StoreCachedChunks, file: CacheFile) -> bytes:
         """A damaged disk is a fault of the node, so it is no error of the job."""
-        try:
-            data = location.read_verified(digest)
-        except CorruptDataError as error:
-            return str(error).encode()
-        upload_chunk(self._context.store, digest, data, self._consume)
+        with self._context.store.batch_writes() as store:
+            for digest, offset, size, is_new in request.chunks:
+                try:
+                    data = Location(file, offset, size).read_verified(digest)
+                except CorruptDataError as error:
+                    return str(error).encode()
+                upload_chunk(store, digest, data, self._consume, is_new)
         return b""
 
     def _execute_blocking(self, request: messages.StoreRequest) -> bytes:

@@ -6,6 +6,7 @@ the store, which deletes no chunk while the job can be resumed.
 
 import asyncio
 import contextlib
+import itertools
 import time
 from collections import Counter
 from typing import NamedTuple, Protocol
@@ -13,7 +14,7 @@ from typing import NamedTuple, Protocol
 from tideover.errors import CorruptDataError
 from tideover.filesystem.agent_messages import (
     FetchChunk,
-    StoreCachedChunk,
+    StoreCachedChunks,
     StoreChunk,
     StoreRequest,
 )
@@ -27,6 +28,7 @@ MAX_PENDING_BYTES = 256 << 20
 MAX_MEMORY_BYTES = 8 << 20
 MEMORY_CACHE_CHUNK_COUNT = 8
 UPLOAD_COUNT = 16
+MAX_BATCH_COUNT = 8  # The chunks of one upload, if the queue has enough for all uploaders.
 # A chunk that is overwritten or deleted this soon never reaches the store.
 UPLOAD_DELAY_SECONDS = 2.0
 
@@ -42,6 +44,7 @@ class PendingChunk(NamedTuple):
     size: int
     holder: Location | bytes
     due_time: float
+    is_new: bool = False  # It is from no piece.
 
     def read(self) -> bytes:
         """Return the verified chunk, or raise `CorruptDataError`."""
@@ -73,13 +76,13 @@ class ChunkPool:
         """Return the digest of a chunk, which the caller must `retain` before it next awaits."""
         digest = compute_digest(data)
         if digest not in self._reference_counts:
-            self._add_pending(digest, data)
+            self._add_pending(digest, data, is_new=True)
         return digest
 
     def restore(self, digest: bytes, data: memoryview) -> None:
         """Copy a chunk of a piece, if a loaded extent refers to it."""
         if digest in self._reference_counts:
-            self._add_pending(digest, data)
+            self._add_pending(digest, data, is_new=False)
 
     def retain(self, digest: bytes) -> None:
         self._reference_counts[digest] += 1
@@ -141,22 +144,33 @@ class ChunkPool:
     async def _run_uploader(self) -> None:
         while True:
             if (delay_seconds := self._compute_delay()) == 0:
-                await self._upload(next(iter(self._queue)))
+                await self._upload_oldest()
                 continue
             self._has_work.clear()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(delay_seconds):
                     await self._has_work.wait()
 
-    async def _upload(self, digest: bytes) -> None:
-        holder = self._queue.pop(digest).holder
-        if isinstance(holder, bytes):
-            await self._call_agent(StoreChunk(digest, holder))
-        else:
-            request = StoreCachedChunk(digest, holder.offset, holder.size)
-            if message := await self._call_agent(request, holder.file.descriptor):
-                raise CorruptDataError(message.decode())
-        self._remove_pending(digest)
+    async def _upload_oldest(self) -> None:
+        count = min(MAX_BATCH_COUNT, 1 + len(self._queue) // UPLOAD_COUNT)
+        chunks = list(itertools.islice(self._queue.values(), count))
+        digest, first = chunks[0].digest, chunks[0].holder
+        if isinstance(first, bytes):
+            del self._queue[digest]
+            await self._call_agent(StoreChunk(digest, first))
+            self._remove_pending(digest)
+            return
+        batch = [
+            (chunk.digest, chunk.holder.offset, chunk.size, chunk.is_new)
+            for chunk in chunks
+            if isinstance(chunk.holder, Location) and chunk.holder.file is first.file
+        ]
+        for digest, *_ in batch:
+            del self._queue[digest]
+        if message := await self._call_agent(StoreCachedChunks(batch), first.file.descriptor):
+            raise CorruptDataError(message.decode())
+        for digest, *_ in batch:
+            self._remove_pending(digest)
 
     def _compute_delay(self) -> float | None:
         """Return the seconds until the oldest queued chunk is due, or None if there is none."""
@@ -171,9 +185,10 @@ class ChunkPool:
         pending_share = self._pending_bytes / self._max_pending_bytes
         return max(pending_share, self._memory_bytes / MAX_MEMORY_BYTES)
 
-    def _add_pending(self, digest: bytes, data: bytes | memoryview) -> None:
+    def _add_pending(self, digest: bytes, data: bytes | memoryview, *, is_new: bool) -> None:
         holder = self._disk.add(digest, data, is_pinned=True) or bytes(data)
-        chunk = PendingChunk(digest, len(data), holder, time.monotonic() + UPLOAD_DELAY_SECONDS)
+        due_time = time.monotonic() + UPLOAD_DELAY_SECONDS
+        chunk = PendingChunk(digest, len(data), holder, due_time, is_new)
         self._pending[digest] = self._queue[digest] = chunk
         self._count_pending(chunk, 1)
         self._has_work.set()

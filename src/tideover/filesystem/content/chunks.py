@@ -1,6 +1,7 @@
 """Chunks: immutable byte strings that are named by their digest. The functions block."""
 
 import threading
+from collections import deque
 from collections.abc import Callable
 
 import xxhash
@@ -11,7 +12,8 @@ from tideover.store.verified_reads import repeat_failed_read
 
 # A server's upload and a publication often have the same chunk at the same time.
 _upload_locks = [threading.Lock() for _ in range(256)]
-_upload_counts = [0] * 256  # Of the uploads that have ended under each lock.
+# Under each lock, the last digests that this process has uploaded. They are only a hint.
+_recent_digests = [deque[bytes](maxlen=64) for _ in range(256)]
 
 
 def compute_digest(data: Bytes) -> bytes:
@@ -32,15 +34,20 @@ def verify_chunk(digest: bytes, data: Bytes | None, source: str) -> None:
         )
 
 
-def upload_chunk(store: Store, digest: bytes, data: Bytes, consume: Callable[[int], None]) -> None:
-    """Make a verified chunk durable. `consume` is called with its size before a transfer."""
-    key, upload_count = get_chunk_key(digest), _upload_counts[digest[0]]
-    if store.get_size(key) != len(data):
+def upload_chunk(
+    store: Store, digest: bytes, data: Bytes, consume: Callable[[int], None], is_new: bool = False
+) -> None:
+    """Make a verified chunk durable. `consume` is called with its size before a transfer.
+
+    With `is_new`, the store is not asked for the chunk, unless this process has just uploaded it.
+    """
+    key, recent_digests = get_chunk_key(digest), _recent_digests[digest[0]]
+    if (is_new and digest not in recent_digests) or store.get_size(key) != len(data):
         consume(len(data))  # It may sleep, so the lock is not held.
         with _upload_locks[digest[0]]:
-            if upload_count == _upload_counts[digest[0]] or store.get_size(key) != len(data):
+            if digest not in recent_digests or store.get_size(key) != len(data):
                 store.put(key, data)
-                _upload_counts[digest[0]] += 1
+                recent_digests.append(digest)
                 return
     store.sync_keys([key])
 
