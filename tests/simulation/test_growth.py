@@ -9,7 +9,9 @@ from tests.simulation.run import run_scenario
 from tests.simulation.scenarios import Fault, create_large_scenario
 from tideover.analysis.summary import summarize
 from tideover.protocol import events, history, instructions
+from tideover.protocol.coordinator.connections import STORE_WATCHER_COUNT
 from tideover.protocol.coordinator.pacing import RoundPacer
+from tideover.protocol.election import ELECTION_READ_ID
 from tideover.protocol.messages import NodeDescription, Plan, PlanUpdate
 from tideover.protocol.node import Node
 from tideover.protocol.parameters import Parameters
@@ -132,3 +134,13 @@ def test_burst_of_reports_causes_one_round_just_after_it():
         pacer.note_change(millisecond / 1000)
         assert not pacer.start_round(1000, millisecond / 1000)
     assert pacer.get_due_time(1000) == pytest.approx(0.061)
+
+
+def test_few_members_read_the_store_for_a_coordinator_that_cannot():
+    _, items = run_with_trace(Fault(3, "store_partition", "coordinator", 12))
+    reader_ids = {
+        node_id
+        for node_id, item in items
+        if isinstance(item, instructions.ReadStore) and item.read_id == ELECTION_READ_ID
+    }
+    assert 10 <= len(reader_ids) <= STORE_WATCHER_COUNT

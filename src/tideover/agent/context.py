@@ -65,9 +65,12 @@ class NodeContext:
         return create_server_settings(self.settings, self.job_id, 0)
 
     async def call_store(self, function: Callable[..., Result], *arguments: Any) -> Result:
-        """Call a blocking function until it raises no `StoreError`. Nodes retry at random times."""
+        """Call a blocking function until it raises no `StoreError`. Nodes retry at random times.
+
+        In a large job the delay doubles, since the retries of all nodes could overload the store.
+        """
         call_id, failure_count, longest_seconds = object(), 0, 0.0
-        mean_seconds = self.settings.parameters.heartbeat_seconds
+        delay_seconds = mean_seconds = self.settings.parameters.heartbeat_seconds
         while True:
             self.store_failure_counts[call_id] = failure_count
             start_time = time.monotonic()
@@ -85,7 +88,8 @@ class NodeContext:
                 self.report_store_error(error)
                 timer.cancel()
                 longest_seconds = max(longest_seconds, time.monotonic() - start_time)
-                await asyncio.sleep(mean_seconds * random.uniform(0.5, 1.5))
+                await asyncio.sleep(delay_seconds * random.uniform(0.5, 1.5))
+                delay_seconds = min(2 * delay_seconds, self.settings.parameters.store_poll_seconds)
                 failure_count += 1
             finally:
                 timer.cancel()

@@ -12,6 +12,8 @@ from tideover.protocol.instructions import Disconnect, Send
 from tideover.protocol.messages import NodeDescription, Ping, Redirect, Source
 from tideover.protocol.records import Leader
 
+STORE_WATCHER_COUNT = 24
+
 
 @dataclass(eq=False)
 class Connections:
@@ -72,8 +74,11 @@ class Connections:
         """Send the coordinator's heartbeat."""
         environment = self._environment
         if environment.now - self._pinged_at >= environment.parameters.keepalive_seconds:
-            self._pinged_at, ping = environment.now, Ping(self._reader.is_store_unreachable)
-            environment.output.extend(Send(key, ping) for key in self._members.by_connection)
+            self._pinged_at, watchers = environment.now, self._select_store_watchers()
+            environment.output.extend(
+                Send(key, Ping(member in watchers))
+                for key, member in self._members.by_connection.items()
+            )
 
     def note_pause(self, now: float) -> None:
         """After a long suspension all members reconnect at once, which gets a whole timeout."""
@@ -89,6 +94,19 @@ class Connections:
         for connection_id in self._members.by_connection:
             self._environment.output.append(Send(connection_id, Redirect(successor)))
             self._environment.output.append(Disconnect(connection_id))
+
+    def _select_store_watchers(self) -> set[Member]:
+        """Return the members that read the log while this coordinator cannot.
+
+        One that finds a successor tells this coordinator, which redirects all. If all of them read
+        it, they could keep an overloaded store from ever recovering.
+        """
+        if not self._reader.is_store_unreachable:
+            return set()
+        members = self._members.ordered
+        if len(members) > STORE_WATCHER_COUNT:
+            members = [item for item in members if not item.state.is_store_unreachable] or members
+        return set(members[:: math.ceil(len(members) / STORE_WATCHER_COUNT) or 1])
 
     def _is_waking(self) -> bool:
         """Return whether absent members may have followed a successor, or be about to reconnect."""
