@@ -8,12 +8,25 @@ import pytest
 from tests.end_to_end.paths import PROGRAMS
 from tests.harness import gated_jobs as gated
 from tests.harness.commands import read_files
-from tideover.agent.startup.cpu_features import LEVEL_KEY
+from tideover.agent.startup.cpu_features import (
+    INSTRUCTION_SET_KEY,
+    LEVEL_KEY,
+    VIRTUAL_KEY,
+    remove_virtual_cpu,
+)
 from tideover.agent.startup.rank_environment import list_supported_levels
 from tideover.store.commit_log import CommitLog
 
 MODEL = PROGRAMS / "arithmetic_model.py"
 OPTIONS = ["--nodes", 2, *gated.LONG_FAILURE_TIMEOUT, *gated.FREQUENT_CHECKPOINTS]
+# LLVM's name for the type, and the flags in /proc/cpuinfo.
+VIRTUAL_CPUS = {
+    "x86-64-v2": "nehalem pni popcnt sse sse2 sse4_1 sse4_2 ssse3",
+    "x86-64-v3": "haswell abm avx avx2 bmi1 bmi2 f16c fma movbe pni popcnt sse sse2 sse4_1 sse4_2"
+    " ssse3 xsave",
+    "x86-64-v4": "skylake-avx512 abm adx avx avx2 avx512bw avx512cd avx512dq avx512f avx512vl bmi1"
+    " bmi2 f16c fma movbe pni popcnt sse sse2 sse4_1 sse4_2 ssse3 xsave",
+}
 # Makes the libraries select code as on an older CPU.
 OTHER_CPU = {"NUMBA_CPU_NAME": "cortex-a35", "NUMBA_CPU_FEATURES": ""}
 if platform.machine() == "x86_64":
@@ -33,7 +46,10 @@ def assert_refused(command, *messages):
 
 
 def assert_ranks_have_the_recorded_features(job, process_count):
-    expected = dict(CommitLog(job.store).read_job().cpu_features)
+    recorded = CommitLog(job.store).read_job().cpu_features
+    expected = remove_virtual_cpu(recorded)
+    if VIRTUAL_KEY in recorded:
+        expected[INSTRUCTION_SET_KEY] = VIRTUAL_CPUS[recorded[VIRTUAL_KEY]]
     del expected[LEVEL_KEY]
     hosts = [item for item in job.commands if item.process.args[1] in ("run", "agent")]
     actual = [json.loads(line) for command in hosts for line in command.stdout.splitlines()]

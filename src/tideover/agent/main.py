@@ -202,10 +202,10 @@ def _join_job(
             import_origin(
                 settings, store, job, lease_seconds=lease_seconds, check_interruption=_check_notice
             )
-            settings, outcome = (
-                replace(settings, reduction_order=job.reduction_order),
-                None,
+            settings = replace(
+                settings, reduction_order=job.reduction_order, cpu_features=job.cpu_features
             )
+            outcome = None
             parameters = replace(settings.parameters, has_origin=job.origin is not None)
             settings = replace(settings, has_piped_stdin=job.has_piped_stdin, parameters=parameters)
             if is_supervised:

@@ -45,7 +45,8 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
         input_files: Files that are part of the program's identity.
         log_paths: The real paths that the command writes: its logs, its summary and its store.
         cpu_level: `native`, or the x86-64 level to which the ranks' libraries are pinned.
-        cpu_features: The result of `probe_cpu_features` for `cpu_level` on this machine.
+        cpu_features: The result of `probe_cpu_features` for `cpu_level` on this machine, and the
+            job's once the agent has joined it.
         store_location: A directory, `s3://bucket/prefix` or the file server's URL.
         restart_from: The name of the job, in the same store, from which a new job starts.
         restart_step: The step of that job's checkpoint; None for its newest.

@@ -20,6 +20,7 @@ from tideover.tracing.file_calls import SIZED_CALLS, WRITE_FLAGS, WRITING_CALLS
 from tideover.tracing.file_identities import LISTING_CALLS, STATUS_CALLS
 from tideover.tracing.kills import PR_SET_PDEATHSIG, SIGNAL_INDICES
 from tideover.tracing.tracer import ENDING_CALLS
+from tideover.tracing.virtual_cpu import FAULTING_MARKER
 
 _OBSERVE, _REFUSE, _REFUSE_FOREIGN = TRACE, TRACE + 1, TRACE + 2
 
@@ -207,7 +208,11 @@ def _create_argument_rules() -> dict[int, Rule]:
             + _match_values(0, _PROCESS_OPTIONS, ALLOW)
             + _match_values(0, (_PR_SET_SECCOMP,), _REFUSE),
         ),
-        Call.ARCH_PRCTL: Rule(FAIL + errno.EINVAL, _match_values(0, _ARCHITECTURE_OPTIONS, ALLOW)),
+        Call.ARCH_PRCTL: Rule(
+            FAIL + errno.EINVAL,
+            _match_values(0, _ARCHITECTURE_OPTIONS, ALLOW)
+            + _match_values(2, (FAULTING_MARKER,), ALLOW),
+        ),
         Call.SOCKET: Rule(FAIL + errno.EAFNOSUPPORT, _match_values(0, _SOCKET_FAMILIES, ALLOW)),
         Call.OPEN: Rule(ALLOW, (Case(1, Comparison.HAS_ANY_BIT, WRITE_FLAGS, _OBSERVE),)),
         Call.OPENAT: Rule(ALLOW, (Case(2, Comparison.HAS_ANY_BIT, WRITE_FLAGS, _OBSERVE),)),

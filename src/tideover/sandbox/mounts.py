@@ -4,6 +4,7 @@ import contextlib
 import os
 import struct
 from collections.abc import Iterable, Iterator
+from pathlib import Path
 
 from tideover.sandbox.settings import (
     RUNTIME_DIRECTORY,
@@ -12,6 +13,7 @@ from tideover.sandbox.settings import (
     is_below_any,
 )
 from tideover.support.libc import Call, call_kernel
+from tideover.support.procfs import read_file
 from tideover.tracing.file_calls import UNCOVERED_ROOT
 
 FUSE_DEVICE = "/dev/fuse"
@@ -32,6 +34,7 @@ _DEVICE_LINKS = {
 }
 # User 0 may write these even without capabilities.
 _HOST_SETTINGS = ("/proc/bus", "/proc/fs", "/proc/irq", "/proc/sys", "/proc/sysrq-trigger")
+_CPU_INFO = "/proc/cpuinfo"
 _LAST_PID_SETTING = "/proc/sys/kernel/ns_last_pid"  # This one needs a capability.
 
 
@@ -97,8 +100,11 @@ def build_root(settings: SandboxSettings, has_fuse_root: bool) -> None:
         os.makedirs(root + UNCOVERED_ROOT)
         os.chmod(root + os.path.dirname(UNCOVERED_ROOT), 0o111)  # No walk of /dev enters it.
         _attach_tree(uncovered_root, root + UNCOVERED_ROOT)
-    _populate_devices(root)
     _mount_sandbox_proc(root)
+    if settings.cpu:
+        text = settings.cpu.convert_cpuinfo(read_file(_CPU_INFO).decode())
+        _cover_file(root, _CPU_INFO, text.encode())
+    _populate_devices(root)
 
 
 def _find_host_parent(path: str) -> str:
@@ -132,10 +138,14 @@ def _scan_directory(directory: str) -> Iterator[os.DirEntry[str]]:
 def _add_hostname(root: str, hosts_path: str, hostname: str) -> None:
     """Make `hostname` resolve, as a node's own name does."""
     if os.path.isfile(root + hosts_path):
-        copy_path = root + "/dev/hosts"
-        with open(hosts_path, "rb") as source, open(copy_path, "wb") as copy:
-            copy.write(source.read() + f"\n127.0.0.1 {hostname}\n".encode())
-        _attach_tree(_clone_tree(copy_path, is_read_only=True), root + hosts_path)
+        data = Path(hosts_path).read_bytes() + f"\n127.0.0.1 {hostname}\n".encode()
+        _cover_file(root, hosts_path, data)
+
+
+def _cover_file(root: str, path: str, data: bytes) -> None:
+    copy_path = f"{root}/dev/{os.path.basename(path)}"
+    Path(copy_path).write_bytes(data)
+    _attach_tree(_clone_tree(copy_path, is_read_only=True), root + path)
 
 
 def _populate_devices(root: str) -> None:

@@ -30,6 +30,7 @@ from tideover.sandbox.settings import SAVED_DIRECTORIES, SandboxSettings, is_bel
 from tideover.support.libc import Call, call_kernel, open_signal_descriptor
 from tideover.tracing.arch import Registers
 from tideover.tracing.tracer import Tracer
+from tideover.tracing.virtual_cpu import VirtualCpu
 
 # Ends the sandbox. Unlike with SIGKILL, the keeper exits only after all other processes.
 STOP_SIGNAL = signal.SIGRTMAX
@@ -58,8 +59,13 @@ class Sandbox:
         retainers: Creates processes in retained address spaces, if the sandbox has retainers.
     """
 
-    def __init__(self, retainers: RetainerAccess | None = None, root_directory: str = "/") -> None:
-        self.tracer = Tracer(self._describe_refusal)
+    def __init__(
+        self,
+        retainers: RetainerAccess | None = None,
+        root_directory: str = "/",
+        cpu: VirtualCpu | None = None,
+    ) -> None:
+        self.tracer = Tracer(self._describe_refusal, cpu)
         self._is_isolated = False
         self.saved_directories = SAVED_DIRECTORIES
         self._create_filter = functools.cache(
@@ -192,7 +198,7 @@ def enter_sandbox(
         _restrict_imports(settings.read_only_directories)
     os.chroot(settings.mount_directory)
     os.chdir("/")
-    return Sandbox(retainers, settings.mount_directory)
+    return Sandbox(retainers, settings.mount_directory, settings.cpu)
 
 
 @contextlib.contextmanager

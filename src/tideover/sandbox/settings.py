@@ -8,6 +8,8 @@ from pathlib import Path
 
 import msgspec
 
+from tideover.tracing.virtual_cpu import VirtualCpu
+
 RUNTIME_DIRECTORY = "/run/tideover"
 # Why a rank has exited with an error, as text.
 FAILURE_PATH = RUNTIME_DIRECTORY + "/failure-{rank}"
@@ -29,6 +31,7 @@ class SandboxSettings(msgspec.Struct, frozen=True, kw_only=True):
         writable_directories: The file server's shared and private directories, which stay writable
             below a read-only one. Without a file server, they are the host's own.
         hidden_paths: These do not exist below a read-only directory. The file server hides others.
+        cpu: What the ranks see instead of the machine's.
     """
 
     mount_directory: str
@@ -36,6 +39,7 @@ class SandboxSettings(msgspec.Struct, frozen=True, kw_only=True):
     read_only_directories: tuple[str, ...] = ()
     writable_directories: tuple[str, ...] = ()
     hidden_paths: tuple[str, ...] = ()
+    cpu: VirtualCpu | None = None
 
 
 @functools.cache

@@ -32,6 +32,7 @@ class GroupSettings(msgspec.Struct, frozen=True, kw_only=True):
         environment: The variables of every rank, without credentials.
         stdin_path: The standard input of rank 0, or None for that of `SupplyStdin`.
         may_bind: Each rank has one busy thread, and this machine has a CPU for it.
+        virtual_cpu_level: That of the CPU that the ranks see, or None for the machine's.
         mount_directory: An empty directory for the sandbox's root.
         limit_offset: The position of the step limit in the shared words, in bytes.
         step_offsets: Likewise, for the step of each rank of the group.
@@ -53,6 +54,7 @@ class GroupSettings(msgspec.Struct, frozen=True, kw_only=True):
     files: FileServerSettings
     may_bind: bool = False
     reduction_order: ReductionOrder = "mpich"
+    virtual_cpu_level: str | None = None
 
     @property
     def first_rank(self) -> int:

@@ -24,6 +24,7 @@ from tideover.supervisor.streams import LinePosition
 from tideover.supervisor.supervisor import Supervisor, decoder
 from tideover.support.address_space import get_first_runtime_descriptor
 from tideover.support.channel import receive_message, send_message
+from tideover.tracing.virtual_cpu import VirtualCpu
 
 
 def run_group(channel: socket.socket, retainers: RetainerAccess) -> NoReturn:
@@ -80,6 +81,7 @@ def _enter_sandbox(
             *files.unpublished_directories,
         ),
         hidden_paths=files.hidden_paths,
+        cpu=VirtualCpu(settings.virtual_cpu_level) if settings.virtual_cpu_level else None,
     )
     return enter_sandbox(
         sandbox_settings,

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from tideover.errors import ProgramError, RetryError
 from tideover.support import procfs
 from tideover.support.libc import Call
-from tideover.tracing import arch, kills, ptrace, safe_points
+from tideover.tracing import arch, kills, ptrace, safe_points, virtual_cpu
 from tideover.tracing.affinity import AFFINITY_CALLS, HiddenAffinities
 from tideover.tracing.arch import BATCH_SYSTEM_CALL_OFFSET, Registers
 from tideover.tracing.batch import CONTROL_ADDRESSES, CallBatch
@@ -67,8 +67,8 @@ TracerEvent = Exited | Refused | Killed
 class Tracer:
     """Reaps all children of this process, which must call every method from the same thread."""
 
-    def __init__(self, policy: CallPolicy) -> None:
-        self._policy = policy
+    def __init__(self, policy: CallPolicy, cpu: virtual_cpu.VirtualCpu | None = None) -> None:
+        self._policy, self._cpu = policy, cpu
         self._statuses, self._signals = StatusQueue(), SignalFilter()
         self._tracees: dict[int, Tracee] = {}
         self._trees = TracedTrees(self._statuses, self._signals, self._tracees, {})
@@ -245,6 +245,9 @@ class Tracer:
         `scratch_directory` is a saved directory, in which the tracer creates files for the program.
         """
         self._calls.restore(data, scratch_directory)
+        if self._cpu:
+            processes = self._trees.processes.values()
+            virtual_cpu.enable_faulting(item for one in processes for item in one.threads.values())
 
     def _hold_threads(self, timeout_seconds: float) -> None:
         deadline = time.monotonic() + timeout_seconds
@@ -395,6 +398,8 @@ class Tracer:
             self._starting_pids.discard(tid)
             self._vdso_exits.pop(tid, None)
             self._tracees[tid] = Tracee(tid, tid)
+            if self._cpu:
+                virtual_cpu.enable_faulting_after_exec(self._statuses, tid)
             self._resume(self._tracees[tid])
         else:
             child = ptrace.read_event_message(tid)
@@ -462,6 +467,9 @@ class Tracer:
             if is_step:
                 self._resume(tracee)
                 return
+        if self._cpu and self._cpu.answer_instruction(tid, info):
+            self._resume(tracee)
+            return
         registers = tracee.restore_registers()
         own_info = self._signals.filter_dequeued(tracee.pid, tid, info)
         if own_info is not None and own_info != info:

@@ -6,6 +6,7 @@ from pathlib import Path
 from tideover.agent.context import NodeContext
 from tideover.agent.sandboxes.step_limit import LIMIT_OFFSET, get_step_offset
 from tideover.agent.settings import NodeSettings
+from tideover.agent.startup.cpu_features import VIRTUAL_KEY
 from tideover.agent.startup.rank_environment import THREAD_COUNT_VARIABLES
 from tideover.filesystem.settings import FileServerSettings
 from tideover.sandbox.environment import create_rank_environment
@@ -33,6 +34,7 @@ def create_group_settings(
         limit_offset=LIMIT_OFFSET,
         step_offsets=tuple(map(get_step_offset, range(len(ranks)))),
         reduction_order=context.settings.reduction_order,
+        virtual_cpu_level=context.settings.cpu_features.get(VIRTUAL_KEY),
         may_bind=_may_bind(context.settings),
         files=files,
     )

@@ -17,14 +17,18 @@ import xxhash
 from numpy.typing import NDArray
 
 from tideover.agent.startup.rank_environment import (
+    NATIVE_LEVEL,
     NUMPY_CORE_MODULE,
     THREAD_COUNT_VARIABLES,
     get_rank_environment,
 )
 from tideover.errors import ConfigurationError
 from tideover.support.procfs import read_cpu_flags
+from tideover.tracing.virtual_cpu import has_cpuid_faulting
 
 LEVEL_KEY = "--cpu-level"
+# A job with these keys runs on a virtual CPU, so the machine's own type does not matter.
+VIRTUAL_KEY, _X87_KEY = "virtual CPU (needs CPUID faulting)", "x87 sample digest"
 INSTRUCTION_SET_KEY = "CPU type and instruction sets"
 # The C library, libgfortran and BLAS select code by these features once, and an image keeps it.
 _INSTRUCTION_SET = re.compile(
@@ -66,7 +70,7 @@ def probe_cpu_features(cpu_level: str) -> dict[str, str]:
     # A thread pool would stay in the agent, and inherit no later mask of signals.
     is_single_threaded = all(environment[name] == "1" for name in THREAD_COUNT_VARIABLES)
     if is_single_threaded and environment == psutil.Process().environ():
-        return {LEVEL_KEY: cpu_level, **describe_cpu_features()}
+        return _describe_level(cpu_level) | describe_cpu_features()
     process = subprocess.run(
         [sys.executable, "-P", "-m", __name__],
         env=environment,
@@ -83,7 +87,22 @@ def probe_cpu_features(cpu_level: str) -> dict[str, str]:
         )
     # A library may print to standard output when it is loaded.
     description = next(line for line in process.stdout.splitlines() if line.startswith('{"'))
-    return {LEVEL_KEY: cpu_level, **json.loads(description)}
+    return _describe_level(cpu_level) | dict(json.loads(description))
+
+
+def remove_virtual_cpu(features: dict[str, str]) -> dict[str, str]:
+    """Return `features` for a job whose ranks see the machine's own CPU."""
+    return {key: value for key, value in features.items() if key not in (VIRTUAL_KEY, _X87_KEY)}
+
+
+def _describe_level(cpu_level: str) -> dict[str, str]:
+    if cpu_level == NATIVE_LEVEL or not has_cpuid_faulting():
+        return {LEVEL_KEY: cpu_level}
+    # Like the approximate reciprocals, x87's transcendental instructions have only an error bound.
+    arguments = np.arange(1, 2000, dtype=np.longdouble) / 199
+    results = [function(arguments) for function in (np.exp2, np.log, np.log1p, np.arctan)]
+    digest = xxhash.xxh3_64_hexdigest(np.array(results).view(np.uint64)[:, ::2].tobytes())
+    return {LEVEL_KEY: cpu_level, VIRTUAL_KEY: cpu_level, _X87_KEY: digest}
 
 
 def describe_cpu_features() -> dict[str, str]:

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from tideover.errors import ConfigurationError
 from tideover.support.procfs import read_cpu_flags
+from tideover.tracing.virtual_cpu import list_required_flags
 
 THREAD_COUNT_VARIABLES = (
     "OMP_NUM_THREADS",
@@ -20,15 +21,13 @@ NUMPY_CORE_MODULE = "numpy._core._multiarray_umath"
 
 @dataclass(frozen=True)
 class _Level:
-    """One microarchitecture level of the x86-64 psABI. Names are separated by spaces.
+    """The libraries' settings for one of `virtual_cpu.LEVELS`. Names are separated by spaces.
 
     Attributes:
-        added_cpu_flags: The flags in /proc/cpuinfo that it requires beyond the previous level.
-        added_numpy_targets: The same for NumPy's dispatch targets, before and since NumPy 2.4.
+        added_numpy_targets: NumPy's targets beyond the previous level's, before and since 2.4.
         glibc_hwcaps: Disables libm's other FMA variants. glibc before 2.33 needs `_Usable`.
     """
 
-    added_cpu_flags: str
     added_numpy_targets: str
     openblas_core: str
     glibc_hwcaps: str = "-FMA4,-FMA4_Usable"
@@ -36,16 +35,12 @@ class _Level:
 
 _LEVELS = {
     "x86-64-v2": _Level(
-        "cx16 lahf_lm pni popcnt sse4_1 sse4_2 ssse3",
         "SSE SSE2 SSE3 SSSE3 SSE41 POPCNT SSE42 X86_V2",
         "Nehalem",
         "-FMA,-FMA4,-FMA_Usable,-FMA4_Usable",
     ),
-    "x86-64-v3": _Level(
-        "abm avx avx2 bmi1 bmi2 f16c fma movbe xsave", "AVX F16C FMA3 AVX2 X86_V3", "Haswell"
-    ),
+    "x86-64-v3": _Level("AVX F16C FMA3 AVX2 X86_V3", "Haswell"),
     "x86-64-v4": _Level(
-        "avx512bw avx512cd avx512dq avx512f avx512vl",
         "AVX512F AVX512CD AVX512_SKX X86_V4",
         "SkylakeX",
     ),
@@ -124,9 +119,4 @@ def _list_included_levels(cpu_level: str) -> list[_Level]:
 
 def _list_missing_flags(cpu_level: str) -> list[str]:
     present_flags = read_cpu_flags()
-    return [
-        flag
-        for level in _list_included_levels(cpu_level)
-        for flag in level.added_cpu_flags.split()
-        if flag not in present_flags
-    ]
+    return [flag for flag in list_required_flags(cpu_level) if flag not in present_flags]

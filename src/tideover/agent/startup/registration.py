@@ -11,7 +11,13 @@ from msgspec.structs import replace
 
 from tideover.agent.files.software import check_software
 from tideover.agent.settings import NodeSettings
-from tideover.agent.startup.cpu_features import INSTRUCTION_SET_KEY, LEVEL_KEY, RECIPROCAL_KEY
+from tideover.agent.startup.cpu_features import (
+    INSTRUCTION_SET_KEY,
+    LEVEL_KEY,
+    RECIPROCAL_KEY,
+    VIRTUAL_KEY,
+    remove_virtual_cpu,
+)
 from tideover.agent.startup.input_comparison import compare_identities, list_log_names
 from tideover.agent.startup.preflight import check_address
 from tideover.agent.startup.program import compute_identity, describe_differences
@@ -156,6 +162,10 @@ def is_unstarted(log: CommitLog, tail: Record) -> bool:
 def _check_cpu_features(expected: dict[str, str], actual: dict[str, str]) -> None:
     for name in {RECIPROCAL_KEY, INSTRUCTION_SET_KEY} - expected.keys():  # In earlier formats.
         actual = {key: value for key, value in actual.items() if key != name}
+    if VIRTUAL_KEY in expected:
+        actual = actual | {INSTRUCTION_SET_KEY: expected[INSTRUCTION_SET_KEY]}
+    else:
+        actual = remove_virtual_cpu(actual)
     differences = describe_differences(expected, actual)
     if not differences:
         return
@@ -165,10 +175,13 @@ def _check_cpu_features(expected: dict[str, str], actual: dict[str, str]) -> Non
         advice = f"Pass the job's --cpu-level {job_level}."
     elif expected.get(RECIPROCAL_KEY) != actual.get(RECIPROCAL_KEY):
         advice = "Use a CPU of the job's vendor. No --cpu-level makes two vendors' results equal."
+    elif expected.get(VIRTUAL_KEY) != actual.get(VIRTUAL_KEY):
+        advice = "Use a machine whose /proc/cpuinfo has the flag cpuid_fault."
     elif expected.get(INSTRUCTION_SET_KEY) != actual.get(INSTRUCTION_SET_KEY):
         advice = (
             "Use a machine with the job's CPU type. A saved process keeps the code that its "
-            "libraries have selected, whatever the --cpu-level."
+            "libraries have selected. Only a job that was started with --cpu-level, on a machine "
+            "with the flag cpuid_fault, can mix CPU types."
         )
     raise ConfigurationError(
         "the job in the store was started with different CPU features, so this machine's results "

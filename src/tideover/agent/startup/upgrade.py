@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from tideover.admin.liveness import DELETION_SILENCE_SECONDS, is_job_running
 from tideover.agent.files.settings import create_server_settings
 from tideover.agent.settings import NodeSettings
-from tideover.agent.startup.cpu_features import INSTRUCTION_SET_KEY
+from tideover.agent.startup.cpu_features import INSTRUCTION_SET_KEY, remove_virtual_cpu
 from tideover.agent.startup.executable import resolve_libraries
 from tideover.agent.startup.input_comparison import compare_identities
 from tideover.agent.startup.program import list_input_names
@@ -205,7 +205,8 @@ def _run_upgrade(
             released,
             format_version=FORMAT_VERSION,
             identity=proposed.identity,
-            cpu_features=proposed.cpu_features,
+            # The release's libraries have selected their code by the machine's CPU.
+            cpu_features=remove_virtual_cpu(proposed.cpu_features),
             log_names=(*dict.fromkeys((*job.log_names, *proposed.log_names)),),
             reduction_order="pairwise" if kind == "python" else "mpich",
             upgrade=description,
