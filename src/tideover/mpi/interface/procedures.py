@@ -72,7 +72,8 @@ def _list_all_fortran_symbols(name: str) -> list[str]:
 
 
 def _list_callback_symbols(name: str) -> list[str]:
-    return list_fortran_symbols(name) + _list_module_symbols("mpi_f08_callbacks", f"mpi_{name}")
+    symbols = [*list_fortran_symbols(name), f"mpi_{name}"]  # Intel's mpi_f08 has BIND(C).
+    return symbols + _list_module_symbols("mpi_f08_callbacks", f"mpi_{name}")
 
 
 def _define_functions() -> Iterator[str]:
