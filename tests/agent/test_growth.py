@@ -17,7 +17,7 @@ def extrapolate(monkeypatch, sizes, measured_seconds, bytes_per_second, link_cap
     asyncio.run(meter.note_capture("commit", ()))
     asyncio.run(meter.note_capture("attempt", ("commit", "attempt")))
     costs = Measurements(transfer_seconds=measured_seconds)
-    costs = meter.extrapolate_costs(costs, "commit", sizes[0] // 2, bytes_per_second)
+    costs = meter.extrapolate_costs(costs, "commit", sizes[0] // 2, sizes[2], bytes_per_second)
     return costs.transfer_seconds, costs.has_grown
 
 

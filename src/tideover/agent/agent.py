@@ -23,7 +23,7 @@ from tideover.agent.cache.spill import prepare_capture, spill_bundle
 from tideover.agent.cache.transfers import Transfers
 from tideover.agent.context import NodeContext
 from tideover.agent.files.publications import FilePublications
-from tideover.agent.growth import GrowthMeter
+from tideover.agent.growth import GrowthMeter, read_rank_bytes
 from tideover.agent.local_faults import DISK_ERRNOS
 from tideover.agent.logs.reporting import Reporter, StandaloneReporter, SupervisedReporter
 from tideover.agent.progress import STORE_REJECTION, ProgressClock
@@ -232,7 +232,8 @@ class Agent:
             case events.LoadDone():
                 self._context.tasks.start(self._growth.note_load())
             case events.Noticed() | events.DrainRequested():
-                self._submit_sample()  # The first report of a departure has the present size.
+                self._submit_sample()  # The first report of a departure has the ranks' size.
+                self._context.tasks.start(self._sample_rank_bytes())
         if not self._is_poll_scheduled:
             self._is_poll_scheduled = True
             self._loop.call_soon(self._poll)
@@ -374,6 +375,10 @@ class Agent:
             sample_count = 8 if self._node.coordinator else member_sample_count
             await self._ticker.wait(parameters.heartbeat_seconds / sample_count)
 
+    async def _sample_rank_bytes(self) -> None:
+        self._resources.rank_bytes = await run_in_thread(read_rank_bytes)
+        self._submit_sample()
+
     def _submit_sample(self) -> None:
         instances = self._ranks.instances.values()
         measurements = Measurements(
@@ -397,7 +402,11 @@ class Agent:
             )
             byte_count = sum(bundle.count_stored_bytes() for bundle in bundles if bundle)
             measurements = self._growth.extrapolate_costs(
-                measurements, committed_id, byte_count, self._transfers.bytes_per_second
+                measurements,
+                committed_id,
+                byte_count,
+                self._resources.rank_bytes,
+                self._transfers.bytes_per_second,
             )
         failure_count = max(self._context.store_failure_counts.values(), default=None)
         uses_cpu = self._resources.activity.is_computing(time.monotonic())

@@ -1,7 +1,6 @@
 """Extrapolates a departing node's transfer time to the memory that its ranks use now."""
 
 import math
-import time
 
 from msgspec.structs import replace
 
@@ -9,7 +8,6 @@ from tideover.agent.process_usage import read_descendants
 from tideover.protocol.messages import Measurements
 from tideover.support.tasks import run_in_thread
 
-SAMPLE_SECONDS = 0.5
 # The safety margin covers a growth of less than this share, or of less than this transfer time.
 MIN_GROWTH_SHARE = 0.25
 MIN_GROWTH_SECONDS = 1.0
@@ -29,8 +27,7 @@ class GrowthMeter:
     def __init__(self, link_bytes_per_second: float | None) -> None:
         self._max_bytes_per_second = link_bytes_per_second or math.inf
         self._captured_bytes: dict[str, int] = {}  # By checkpoint id.
-        self._loaded_bytes = self._rank_bytes = 0
-        self._sampled_at = -math.inf
+        self._loaded_bytes = 0
 
     async def note_capture(self, checkpoint_id: str, retained_ids: tuple[str, ...]) -> None:
         """Record the ranks' size, and forget it for the checkpoints that are not retained."""
@@ -44,16 +41,19 @@ class GrowthMeter:
         self._loaded_bytes = await run_in_thread(read_rank_bytes)
 
     def extrapolate_costs(
-        self, costs: Measurements, committed_id: str, bundle_bytes: int, bytes_per_second: float
+        self,
+        costs: Measurements,
+        committed_id: str,
+        bundle_bytes: int,
+        rank_bytes: int,
+        bytes_per_second: float,
     ) -> Measurements:
-        """Return `costs` for the present size. `bundle_bytes` is that of the newest commit."""
-        if time.monotonic() - self._sampled_at >= SAMPLE_SECONDS:
-            self._rank_bytes, self._sampled_at = read_rank_bytes(), time.monotonic()
+        """Return `costs` for `rank_bytes`. `bundle_bytes` is that of the newest commit."""
         committed_bytes = self._captured_bytes.get(committed_id, self._loaded_bytes)
         if costs.transfer_seconds < MIN_MEASURED_SECONDS:
             bytes_per_second = max(bytes_per_second, PRIOR_BYTES_PER_SECOND)
         bytes_per_second = min(bytes_per_second, self._max_bytes_per_second)
-        added_bytes = self._rank_bytes - committed_bytes
+        added_bytes = rank_bytes - committed_bytes
         min_bytes = max(MIN_GROWTH_SHARE * committed_bytes, MIN_GROWTH_SECONDS * bytes_per_second)
         if added_bytes < min_bytes:
             return costs

@@ -53,6 +53,7 @@ class NodeResources:
 
     Attributes:
         free_bytes: This node's share of the available memory.
+        rank_bytes: The ranks' anonymous resident memory at the last sample.
         is_restoring: Some ranks of this node have yet to load their pieces.
     """
 
@@ -65,7 +66,7 @@ class NodeResources:
         self._growth = GrowthEstimator()
         self._known_pids: set[int] = set()
         self._rank_sizes = (0, 0)  # At the last two samples.
-        self._rank_bytes = self._reserved_rank_bytes = 0
+        self.rank_bytes = self._reserved_rank_bytes = 0
         self._rank_pids: list[int] = []
         self._is_sharing_cores = False
         context.cache.handle_transfer_start = self._start_sharing_cores
@@ -79,7 +80,7 @@ class NodeResources:
     @property
     def used_bytes(self) -> int:
         """The memory of the ranks and of the cache."""
-        return self._rank_bytes + self._pool.memory_bytes
+        return self.rank_bytes + self._pool.memory_bytes
 
     async def run(self) -> None:
         """Sample until cancelled."""
@@ -87,7 +88,7 @@ class NodeResources:
         while True:
             pool.set_own_bundle_bytes(context.cache.count_own_bytes() or pool.own_bundle_bytes)
             await run_in_thread(pool.update_budget)
-            self._rank_sizes = (self._rank_sizes[1], self._rank_bytes)
+            self._rank_sizes = (self._rank_sizes[1], self.rank_bytes)
             share = 1 + TOLERATED_EXCESS_SHARE * (not (self._is_budget_fixed or pool.has_refused))
             if pool.memory_bytes > share * pool.memory_budget_bytes or (
                 pool.page_memory_bytes > share * pool.page_budget_bytes
@@ -183,7 +184,7 @@ class NodeResources:
         runtime_bytes = FLUSH_BUFFER_BYTES + SANDBOX_BYTES * bool(restored_bytes)
         growth_bytes += int(runtime_bytes * context.settings.memory_share)
         self._rank_pids = [pid for pid, usage in usages.items() if usage.role == "rank"]
-        self._rank_bytes = sum(usages[pid].anonymous_bytes for pid in self._rank_pids)
+        self.rank_bytes = sum(usages[pid].anonymous_bytes for pid in self._rank_pids)
         self.activity.add_sample(usages, time.monotonic())
         self.speed_meter.add_sample(usages)
         for pid in usages.keys() - self._known_pids:
