@@ -54,3 +54,7 @@ The first step ended after 146 s, and the finish took 28 s. The default failure 
 
 A node of one rank has 67 MiB in its processes (agent 16, fork server 10, keeper 10, supervisor and file server 14.5 each, rank 1), and 81 MiB with the page store and the kernel's share. The target is 60 + 25.
 Those nodes share their libraries' pages; six nodes have 83 MiB each. A node has 20 to 26 threads, so a `pid_max` of 32,768 is the next limit.
+
+## Rerun
+
+Does the finish end now? That needs a store whose clients do not share its cores, at the size that collapsed.
