@@ -62,14 +62,16 @@ class ServerState:
     replies: ReplyLog
     buckets: dict[str, Bucket] = field(default_factory=dict)
     uploads: dict[str, MultipartUpload] = field(default_factory=dict)
-    # Many threads that list at once contend for the interpreter's lock, until all of them time out.
-    listing_slots: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(2))
     # Separate pools, so that a small request never queues behind bulk disk operations.
     small_executor: ThreadPoolExecutor = field(
         default_factory=lambda: ThreadPoolExecutor(32, "store-small")
     )
     bulk_executor: ThreadPoolExecutor = field(
         default_factory=lambda: ThreadPoolExecutor(32, "store-bulk")
+    )
+    # Many threads that list at once contend for the interpreter's lock, until all of them time out.
+    listing_executor: ThreadPoolExecutor = field(
+        default_factory=lambda: ThreadPoolExecutor(4, "store-listing")
     )
 
 
@@ -317,10 +319,13 @@ class RequestHandler:
         query = self._request.query
         start_after = unquote(query.get("continuation-token", ""))
         arguments = (query.get("prefix", ""), start_after, "delimiter" not in query)
-        async with self._state.listing_slots:
+
+        def list_page() -> list[tuple[str, os.stat_result | None]]:
             if self._request.transport is None:
                 raise ConnectionResetError("the client has timed out")
-            entries = await self._run(lambda: bucket.list_page(*arguments, LIST_PAGE_SIZE + 1))
+            return bucket.list_page(*arguments, LIST_PAGE_SIZE + 1)
+
+        entries = await self._run(list_page, self._state.listing_executor)
         page = entries[:LIST_PAGE_SIZE]
         # The client's parser needs the elements of each name to be adjacent.
         elements = [_format_object(key, status) for key, status in page if status]
@@ -374,7 +379,9 @@ class RequestHandler:
         if not self._state.is_available():
             raise RequestError(503, "ServiceUnavailable", "the file server is unavailable")
 
-    async def _run(self, function: Callable[[], _Result]) -> _Result:
+    async def _run(
+        self, function: Callable[[], _Result], executor: ThreadPoolExecutor | None = None
+    ) -> _Result:
         """Call `function` in a thread. If cancelled, wait for it: it may be using a descriptor."""
         check, self._pending_check = self._pending_check, None
 
@@ -383,7 +390,8 @@ class RequestHandler:
                 check()
             return function()
 
-        executor = self._state.small_executor if self._is_small else self._state.bulk_executor
+        if executor is None:
+            executor = self._state.small_executor if self._is_small else self._state.bulk_executor
         future = asyncio.get_running_loop().run_in_executor(executor, check_and_call)
         try:
             return await asyncio.shield(future)
