@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from tideover.mpi.service import MpiService
 from tideover.supervisor import messages
-from tideover.supervisor.idle_threads import ThreadState, list_thread_states
+from tideover.supervisor.idle_threads import ThreadState, list_thread_states, may_get_timer_signal
 
 THREAD_CHECK_SECONDS = 0.5
 
@@ -57,7 +57,7 @@ class BlockedCalls:
                 self._report(rank, description if is_blocked else None)
 
     def _are_threads_idle(self, rank: int, pid: int, polling_count: int) -> bool:
-        """A thread that waits for a process, as a pool's does, is idle if all helpers are.
+        """A waiting thread is idle if all helper processes are, and no timer can send a signal.
 
         The threads are not read at one instant, so none of those may have run since the last check.
         """
@@ -66,11 +66,16 @@ class BlockedCalls:
             states = list_thread_states([pid])
             if sum(state.activity == "active" for state in states) > polling_count:
                 return False
-            if not (states := [state for state in states if state.activity == "process"]):
+            if all(state.activity == "active" for state in states):
                 return True
-            states += list_thread_states(sorted({*self._list_pids()} - {*self._mpi.list_pids()}))
+            if any(map(may_get_timer_signal, pids := self._list_pids())):
+                return False
+            states = [state for state in states if state.activity == "process"]
+            states += list_thread_states(sorted({*pids} - {*self._mpi.list_pids()}))
         except OSError:
             return False
+        if not states:
+            return True
         self._idle_states[rank] = states
         was_idle = states == previous_states if previous_states else rank in self._reported_ranks
         return was_idle and all(state.activity != "active" for state in states)

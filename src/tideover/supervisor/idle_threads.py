@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import struct
 from collections.abc import Iterable
 from typing import Literal, NamedTuple
@@ -37,6 +38,13 @@ def list_thread_states(pids: Iterable[int]) -> list[ThreadState]:
                 switch_count = int(procfs.read_status(tid)["voluntary_ctxt_switches"])
             states.append(ThreadState(tid, activity, switch_count))
     return states
+
+
+def may_get_timer_signal(pid: int) -> bool:
+    """procfs does not show the timer of alarm(2), so a handler of SIGALRM stands for it."""
+    handled_signals = int(procfs.read_status(pid)["SigCgt"], 16)
+    has_alarm_handler = bool(handled_signals & 1 << signal.SIGALRM - 1)
+    return has_alarm_handler or bool(procfs.read_file(f"/proc/{pid}/timers"))
 
 
 def _read_activity(pid: int, tid: int) -> Activity:
