@@ -55,14 +55,30 @@ An emulator on x86-64 hides a missing barrier, so this is by reading.
 | Cells of the page index | Relied on an address dependency, which LLVM does not promise to keep. They now acquire. |
 | Code that a restore or the supervisor writes | It is always mapped writable first, and `mprotect` then makes the kernel clean the caches. |
 
-The engine's disassembly has no fused multiply-add, since numba sets no `contract` flag. So its complex products are rounded as on x86-64, and may differ in the
-last bit from those of an MPICH that GCC has compiled for AArch64.
+The engine's disassembly has no fused multiply-add, since numba sets no `contract` flag. So its complex products are rounded as on x86-64, and those of
+MPICH's wheel for AArch64 have other bits. NumPy's `maximum` and `minimum` there also differ from the engine's on the test's set of zeros, infinities and NaNs.
+The two tests in `tests/data_plane/test_results.py` that compare these fail on AArch64. A job's results do not depend on its faults or its layout all the same.
 
 ## What failed
 
 - glibc 2.35 and later ignore an audit library of version 1 on AArch64, so the first job loaded MPICH itself. It stopped with the guard's message.
+- The first restore from Linux 6.1 on 6.12 crashed. I had compared the keys' presence, but 6.12 had addresses of 52 bits on that CPU, and so shorter signatures. That is now refused by name.
+- A test program crashed without tideover too: with `-march=native -mbranch-protection=standard`, GCC 12 emits both `autiasp` and `retaa`.
 - numba loads each function that it compiles, and aborted on `__netf2`, which only the final link provides for binary128.
 - A guest takes 17 s for `tideover --help`. So the script compiles the libraries in QEMU's user mode, which takes 6 minutes on 4 cores.
+
+## What ran
+
+`max` stands for `-c max,sme=off,pauth-impdef=on,sve-max-vq=2`: SVE of 256 bits, pointer authentication and BTI.
+
+| Check | CPU, Linux | Result |
+|---|---|---|
+| `tests.corpus --core`: C and Fortran | Neoverse N1, 6.1 | 6 of 6 exact |
+| The same: Python | `max`, 6.12 | 3 of 3 exact |
+| `tests/tracing`: batches and interrupted calls | Neoverse N1, 6.1 | 18 passed |
+| `tests/tracing`: freezes, signals, restored values and file calls; the allowlist | `max`, 6.1 | 51 passed |
+| `tests.image.stress interruptions.c` | `max`, 6.1 | Exact through 123 captures and 15 restores |
+| A job stopped in a signal handler that reads the vDSO's clocks, twice | `max,lpa2=off`: 6.1, 6.12, 6.1 | Finished |
 
 ## Still open
 

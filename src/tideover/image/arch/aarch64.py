@@ -62,18 +62,21 @@ def convert_extended_state(state: bytes, layout: Layout, template: bytes) -> byt
             )
     saved, local = _describe_registers(state), _describe_registers(template)
     if saved != local:
-        raise RestoreError(f"the image's CPU had {saved}, and this one has {local}")
+        raise RestoreError(f"the image's node had {saved}, and this one has {local}")
     return state
 
 
 def _describe_registers(state: bytes) -> str:
-    """Code that has run without pointer authentication cannot continue with it either."""
+    """A return address on a stack is valid only with the kind of signature that it has."""
     sets = split_extended_state(state)
     vectors = "no SVE"
     if aarch64.SVE_NOTE in sets:
         vectors = f"SVE vectors of {8 * _VECTOR_BYTES.unpack_from(sets[aarch64.SVE_NOTE])[0]} bits"
-    negation = "" if aarch64.ADDRESS_KEYS_NOTE in sets else "no "
-    return f"{vectors} and {negation}pointer authentication"
+    if aarch64.SIGNATURE_MASK_NOTE not in sets:
+        return f"{vectors} and no pointer authentication"
+    mask = int.from_bytes(sets[aarch64.SIGNATURE_MASK_NOTE][-8:], "little")
+    bit_count = (mask & -mask).bit_length() - 1
+    return f"{vectors} and pointer authentication for addresses of {bit_count} bits"
 
 
 def _get_mask(layout: Layout, key: int) -> int:

@@ -50,7 +50,8 @@ SIGNAL_RETURN_CODE = encode_instructions(0xD2801168, 0xD4000001)  # mov x8, #139
 
 SVE_NOTE = 0x405
 _FPSIMD_NOTE, _TLS_NOTE, _SYSTEM_CALL_NOTE = 2, 0x401, 0x404
-ADDRESS_KEYS_NOTE, _GENERIC_KEY_NOTE = 0x407, 0x408  # For pointer authentication.
+# For pointer authentication. The mask has the bits that a signature uses, and cannot be set.
+SIGNATURE_MASK_NOTE, _ADDRESS_KEYS_NOTE, _GENERIC_KEY_NOTE = 0x406, 0x407, 0x408
 _SET_HEADER = struct.Struct("<II")  # Precedes each register set: its note and its size.
 _SVE_ALIGNMENT = 16
 _LAYOUT = struct.Struct("34q")
@@ -237,14 +238,15 @@ def read_extended_state(tid: int) -> bytes:
     else:
         sets = {_FPSIMD_NOTE: ptrace.read_register_set(tid, _FPSIMD_NOTE)}
     sets[_TLS_NOTE] = ptrace.read_register_set(tid, _TLS_NOTE, 8)
-    for note in (ADDRESS_KEYS_NOTE, _GENERIC_KEY_NOTE):
+    for note in (SIGNATURE_MASK_NOTE, _ADDRESS_KEYS_NOTE, _GENERIC_KEY_NOTE):
         sets[note] = _read_optional_set(tid, note)
     return b"".join(_SET_HEADER.pack(note, len(data)) + data for note, data in sets.items() if data)
 
 
 def write_extended_state(tid: int, state: bytes) -> None:
     for note, data in split_extended_state(state).items():
-        ptrace.write_register_set(tid, note, data)
+        if note != SIGNATURE_MASK_NOTE:
+            ptrace.write_register_set(tid, note, data)
 
 
 def split_extended_state(state: bytes) -> dict[int, bytes]:
