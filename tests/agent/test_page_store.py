@@ -23,6 +23,7 @@ from tideover.agent.cache.buffers import CacheTruncatedError
 from tideover.agent.cache.bundles import GROWTH_PAGES
 from tideover.agent.cache.cores import RankCores
 from tideover.agent.cache.page_index import PageIndex, list_slots
+from tideover.agent.cache.page_store import DEMAND_CAPTURE_COUNT
 from tideover.agent.cache.spill import prepare_capture, shrink_cache
 from tideover.paging.slots import DISK_SLOT, MIN_PACKED, PAGE_BYTES, SLOT_MASK
 from tideover.protocol import events
@@ -176,6 +177,26 @@ def test_memory_file_has_no_reserve_for_the_repeated_pages_of_replicas(tmp_path)
             await capture_pages(cache, ("a", group), state)
         await prepare_capture(cache)
         assert get_resident_bytes(cache) <= len(states[0]) + 2 * 512 * PAGE_BYTES
+
+    asyncio.run(run())
+
+
+def test_memory_file_shrinks_after_a_peak(tmp_path):
+    """The static pages of the later captures are above those of group 1, at the file's end."""
+    cache = create_context(tmp_path).cache
+    cache.local_groups = {0}
+
+    async def run():
+        await capture_pages(cache, ("peak", 1), create_pages(range(10**6, 10**6 + 8192)))
+        for step in range(1, DEMAND_CAPTURE_COUNT + 3):
+            bundle = await capture_pages(cache, (str(step), 0), create_state(step))
+            cache.release((str(step - 1), 0))
+            cache.release(("peak", 1))
+            await prepare_capture(cache)
+            assert await read_pages(cache, bundle) == [create_state(step)]
+            assert step > DEMAND_CAPTURE_COUNT or get_resident_bytes(cache) > 8192 * PAGE_BYTES
+        assert get_resident_bytes(cache) == cache.pool.page_memory_bytes == 4096 * PAGE_BYTES
+        assert not cache.pool.page_disk_bytes
 
     asyncio.run(run())
 

@@ -136,6 +136,7 @@ class BundleCache:
             await self.cores.run_share(None, store.index.collect_garbage)
         if self.pool.is_budget_invalid:
             await self.cores.run_share(None, self.pool.update_budget, MAX_BUDGET_AGE_SECONDS)
+        store.note_demand(page_count)
         missing_count = min(page_count, store.memory_room_slots) - store.index.memory.free_count
         target_count = store.index.memory.slot_count + missing_count
 
@@ -153,6 +154,7 @@ class BundleCache:
         store.check_size()
         if not self.pool.own_bundle_bytes:
             self.pool.set_own_bundle_bytes(page_bound * PAGE_BYTES)
+        store.count_capture()
         await self.reserve_slots(page_bound)
         extents = await self.cores.run_share(None, store.take_slots, page_bound)
         base = self.find_newest(group)

@@ -7,6 +7,7 @@ import os
 import shutil
 import socket
 import threading
+from collections import deque
 from collections.abc import Iterator
 
 import numpy as np
@@ -44,6 +45,8 @@ HUGE_PAGE_SLOTS = HUGE_PAGE_BYTES // PAGE_BYTES
 MIN_MEMORY_RUN_PAGES = 16
 # The disk file grows, while it can, rather than take shorter writes.
 MIN_DISK_RUN_PAGES = 64
+# The memory file keeps the size that it has needed during this many captures.
+DEMAND_CAPTURE_COUNT = 8
 # The disk file leaves this share of the free space to the node's other files.
 DISK_RESERVE_SHARE = 0.05
 
@@ -74,6 +77,7 @@ class PageStore:
         self._view = map_file(files.memory_descriptor, mapped_bytes, is_populated=False)
         files.memory_address = get_address(self._view)
         self._has_direct_io = False
+        self._peak_slot_counts = deque([0], DEMAND_CAPTURE_COUNT)  # One for each capture.
         self._memory_lock, self._disk_lock = threading.RLock(), threading.Lock()
 
     @property
@@ -96,6 +100,20 @@ class PageStore:
     def memory_room_slots(self) -> int:
         """The slots that are free within the budget, with those that the file can grow by."""
         return self.max_memory_slots - self.index.memory.state.used_count
+
+    @property
+    def demanded_slots(self) -> int:
+        """The most memory slots that were used or reserved during the recent captures."""
+        return max(self._peak_slot_counts.copy())
+
+    def note_demand(self, reserved_count: int = 0) -> None:
+        """Raise `demanded_slots` to the used memory slots plus `reserved_count`."""
+        slot_count = self.index.memory.state.used_count + reserved_count
+        self._peak_slot_counts[-1] = max(self._peak_slot_counts[-1], slot_count)
+
+    def count_capture(self) -> None:
+        """Let `demanded_slots` forget the oldest capture."""
+        self._peak_slot_counts.append(0)
 
     def check_size(self) -> None:
         """End this node if the memory file has shrunk. Does not block."""
@@ -134,6 +152,7 @@ class PageStore:
                 if (missing_count := count_missing(tier)) and not grow(missing_count):
                     parts.append(index.take_extents(tier, missing_count))
                     break
+        self.note_demand()
         return np.concatenate(parts)
 
     @contextlib.contextmanager

@@ -18,7 +18,7 @@ from tideover.agent.cache.capacity import (
     estimate_stored_pages,
 )
 from tideover.agent.cache.page_index import PageIds
-from tideover.agent.cache.page_store import PageStore
+from tideover.agent.cache.page_store import HUGE_PAGE_SLOTS, PageStore
 from tideover.agent.context import NodeContext
 from tideover.agent.memory import read_memory
 from tideover.errors import ConfigurationError
@@ -28,6 +28,8 @@ from tideover.support.tasks import run_in_thread
 
 LEFTOVER_SECONDS = 30.0
 MOVED_BATCH_PAGES, COMPRESSED_BATCH_PAGES = 16384, 1024
+# The memory file shrinks to its recent demand if it exceeds that by this share and these slots.
+MIN_SURPLUS_SHARE, MIN_SURPLUS_SLOTS = 0.125, 4096
 # With this many times its ranks' size available, a load does not wait for a measurement.
 AMPLE_MEMORY_FACTOR = 2
 # A transfer holds the slots that it uses, so a load may have to wait for it.
@@ -68,6 +70,11 @@ async def prepare_capture(cache: BundleCache) -> None:
             newest = filter(None, map(cache.find_newest, cache.local_groups))
             bound = sum(len(ids) for item in newest for ids in item.pages.ids)
             await cache.reserve_slots(max(bound, estimate_stored_pages(cache)))
+            slot_count = round_up(store.demanded_slots, HUGE_PAGE_SLOTS)
+            surplus_count = store.index.memory.slot_count - slot_count
+            if surplus_count > max(MIN_SURPLUS_SLOTS, MIN_SURPLUS_SHARE * slot_count):
+                await run_in_thread(store.index.limit_slots, store.index.memory, slot_count)
+                await _truncate_memory(store, slot_count)
 
 
 async def prepare_full_capture(cache: BundleCache, group: int) -> None:
@@ -105,10 +112,7 @@ async def shrink_cache(cache: BundleCache) -> None:
             await _compress_pages(cache, 0)
             await run_in_thread(store.index.limit_slots, store.index.memory, slot_count)
             await _spill_pages(cache, 0)
-            for pages in list(store.index.holders):
-                await _move_pages(pages, lambda ids: _vacate_slots(store, ids, slot_count))
-            await run_in_thread(store.index.collect_garbage)
-            await run_in_thread(store.trim_memory, slot_count)
+            await _truncate_memory(store, slot_count)
         for key in sorted(cache.bundles, key=lambda key: key[1] in cache.local_groups):
             bundle = cache.bundles.get(key)
             if pool.buffer_memory_bytes <= pool.memory_budget_bytes or not pool.has_disk:
@@ -182,6 +186,14 @@ async def _compress_pages(cache: BundleCache, room_slots: int) -> None:
                     batches = list(bundle.pages.iterate_ids(COMPRESSED_BATCH_PAGES))
                     compress = functools.partial(compress_batch, is_static_only=is_static_only)
                     await cache.run_evenly(compress, batches)
+
+
+async def _truncate_memory(store: PageStore, slot_count: int) -> None:
+    """Move the pages out of the slots that `limit_slots` has excluded, and free their memory."""
+    for pages in list(store.index.holders):
+        await _move_pages(pages, lambda ids: _vacate_slots(store, ids, slot_count))
+    await run_in_thread(store.index.collect_garbage)
+    await run_in_thread(store.trim_memory, slot_count)
 
 
 def _vacate_slots(store: PageStore, ids: PageIds, first_slot: int) -> bool:
