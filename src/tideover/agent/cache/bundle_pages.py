@@ -12,8 +12,9 @@ from tideover.protocol.steps import Stage, get_stage
 
 MIN_BATCH_PAGES = 256
 MAX_BATCH_PAGES = 4096
-# Streams take batches from one queue, so each should get several.
-BATCHES_PER_SHARE = 4
+# Streams take batches from one queue, so each should get several, unless those get smaller than
+# `EFFICIENT_BATCH_PAGES`. The interpreter's work for a batch equals the transfer of 100 pages.
+BATCHES_PER_SHARE, EFFICIENT_BATCH_PAGES = 4, 2048
 _ZERO_WORD = np.frombuffer(ZERO_DIGEST, np.int64)[0]
 
 Batch = tuple[int, Positions]
@@ -51,12 +52,14 @@ def count_page_runs(piece: memoryview) -> int:
 
 def split_batches(selections: Sequence[Positions], share_count: int) -> list[Batch]:
     """Divide the digest indices of each piece, for `share_count` threads."""
-    size = sum(map(len, selections)) // (BATCHES_PER_SHARE * share_count)
+    share_pages = sum(map(len, selections)) // share_count
+    size = max(share_pages // BATCHES_PER_SHARE, min(share_pages, EFFICIENT_BATCH_PAGES))
     size = min(max(size, MIN_BATCH_PAGES), MAX_BATCH_PAGES)
     return [
-        (piece_index, indices[start : start + size])
+        (piece_index, batch)
         for piece_index, indices in enumerate(selections)
-        for start in range(0, len(indices), size)
+        if len(indices)
+        for batch in np.array_split(indices, max(1, round(len(indices) / size)))
     ]
 
 

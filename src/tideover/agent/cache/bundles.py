@@ -11,7 +11,7 @@ import numpy as np
 
 from tideover.agent.cache.buffers import MAX_BUDGET_AGE_SECONDS, Buffer, BufferPool, CacheError
 from tideover.agent.cache.bundle_pages import Batch, BundlePages, count_page_runs, split_batches
-from tideover.agent.cache.cores import RankCores
+from tideover.agent.cache.cores import MIN_SHARE_BYTES, RankCores
 from tideover.agent.cache.page_index import MIN_SHARE_PAGES, Positions
 from tideover.agent.cache.page_store import PageStore
 from tideover.agent.cache.staging import Staging
@@ -23,11 +23,13 @@ from tideover.store.digests import combine_part_digests, compute_part_digest, co
 from tideover.support.libc import create_memory_file
 from tideover.support.tasks import gather_all
 
-MIN_SHARE_BYTES = 4 << 20
 # The memory file grows by this much in one call, so that other allocations need not wait long.
 GROWTH_PAGES = 4096
+# Work on tables of up to this size takes less time than the wake-up of a thread on a busy core.
+MAX_INLINE_PAGES, MAX_INLINE_BYTES = 1 << 16, 2 << 20
 
 Item = TypeVar("Item")
+Result = TypeVar("Result")
 Part = tuple[int, int]
 """The index of a piece, and that of a part in it."""
 
@@ -129,11 +131,18 @@ class BundleCache:
         if group in self.local_groups or not self.local_groups:
             self.pool.set_own_bundle_bytes(max(self.pool.own_bundle_bytes, pages.state_bytes))
 
+    async def run_table_work(self, function: Callable[[], Result], byte_count: int = 0) -> Result:
+        """Call `function`, which uses the index and `byte_count` of pieces, inline if brief."""
+        is_small = self.page_store.index.id_count <= MAX_INLINE_PAGES
+        if is_small and byte_count <= MAX_INLINE_BYTES and not self.pool.disk_bytes:
+            return function()
+        return await self.cores.run_share(None, function)
+
     async def reserve_slots(self, page_count: int) -> None:
         """Grow the memory file on all cores, until it has `page_count` free slots."""
         store = self.page_store
         if store.index.has_garbage:
-            await self.cores.run_share(None, store.index.collect_garbage)
+            await self.run_table_work(store.index.collect_garbage)
         if self.pool.is_budget_invalid:
             await self.cores.run_share(None, self.pool.update_budget, MAX_BUDGET_AGE_SECONDS)
         store.note_demand(page_count)
@@ -238,7 +247,7 @@ class BundleCache:
             return reused, pages.count_stored()
 
         with self.count_transfer(), self.unpinning(bundle):
-            reused, page_counts = await self.cores.run_share(None, index_pages)
+            reused, page_counts = await self.run_table_work(index_pages, sum(bundle.byte_counts))
             if bundle.staging:
                 bundle.staging.close()
                 bundle.staging = None
@@ -281,11 +290,12 @@ class BundleCache:
             return is_cancelled() or self.page_store.verify_pages(pages.ids[batch[0]][batch[1]])
 
         async def verify_batches() -> bool:
-            if not (is_intact := all(await self.run_evenly(verify_batch, batches))):
+            if not (is_intact := all(await self.run_evenly(verify_batch, batches, share_count))):
                 await self._report_incomplete()
             return is_intact
 
-        if not (batches := split_batches(selections, self.cores.share_count)):
+        share_count = self.cores.count_even_shares(sum(map(len, selections)) * PAGE_BYTES // 2)
+        if not (batches := split_batches(selections, share_count)):
             return True
         pages.owner_count += 1  # The threads outlive a cancelled caller.
         task = asyncio.create_task(verify_batches())
@@ -353,9 +363,11 @@ class BundleCache:
         finally:
             self.unpin(bundle)
 
-    async def run_evenly(self, function: Callable[[Item], bool], items: list[Item]) -> list[bool]:
-        """Call a blocking function for each of `items`, on all cores."""
-        share_count = min(self.cores.choose_share_count(), len(items))
+    async def run_evenly(
+        self, function: Callable[[Item], bool], items: list[Item], share_count: int | None = None
+    ) -> list[bool]:
+        """Call a blocking function for each of `items`, on all cores or on `share_count`."""
+        share_count = min(share_count or self.cores.choose_share_count(), len(items))
         results = await gather_all(
             self.cores.run_share(index, list, map(function, items[index::share_count]))
             for index in range(share_count)
@@ -383,15 +395,14 @@ class BundleCache:
     async def _hash(self, bundle: Bundle) -> dict[Part, bytes]:
         part_digests, parts = {}, list_parts(bundle.byte_counts)
 
-        def hash_parts(share: list[Part]) -> bool:
-            for part in share:
-                part_digests[part] = compute_part_digest(
-                    get_part(bundle.get_view(part[0]), part[1])
-                )
+        def hash_part(part: Part) -> bool:
+            part_digests[part] = compute_part_digest(get_part(bundle.get_view(part[0]), part[1]))
             return True
 
-        share_count = min(1 + sum(bundle.byte_counts) // MIN_SHARE_BYTES, len(parts))
-        await self.run_evenly(hash_parts, [parts[item::share_count] for item in range(share_count)])
+        if (byte_count := sum(bundle.byte_counts)) <= MAX_INLINE_BYTES:
+            await self.run_table_work(lambda: all(map(hash_part, parts)))
+        else:
+            await self.run_evenly(hash_part, parts, self.cores.count_even_shares(byte_count))
         return part_digests
 
 

@@ -22,6 +22,7 @@ Item = TypeVar("Item")
 Result = TypeVar("Result")
 _Inbox = queue.SimpleQueue[tuple[Future[Any], Callable[[], Any]]]
 
+MIN_SHARE_BYTES = 4 << 20
 MIN_SHARE_COUNT = 4
 MAX_SHARE_COUNT = 64  # Each is a connection, and its own turns at the interpreter's lock.
 IDLE_THREAD_SECONDS = 900.0
@@ -59,6 +60,11 @@ class RankCores:
     def choose_share_count(self) -> int:
         """Return few shares unless each gets its own core. Many unbound threads cost more."""
         return self.share_count if self.list_cpus() else MIN_SHARE_COUNT
+
+    def count_even_shares(self, byte_count: int) -> int:
+        """Return the shares that `byte_count` justifies: at most one for each core, or as many."""
+        share_count = min(self.choose_share_count(), max(1, byte_count // MIN_SHARE_BYTES))
+        return share_count - share_count % min(share_count, len(self.list_cpus()) or 1)
 
     def run_share(
         self, share_index: int | None, function: Callable[..., Result], *arguments: Any

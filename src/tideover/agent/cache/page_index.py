@@ -102,6 +102,11 @@ class PageIndex:
         self._arrays["locations"][ZERO_PAGE_ID] = ZEROS
 
     @property
+    def id_count(self) -> int:
+        """The most pages that the index has had at once."""
+        return self._state.id_count
+
+    @property
     def has_garbage(self) -> bool:
         """Whether `collect_garbage` may free slots."""
         return bool(self._released or self._retired or self._deferred_extents)

@@ -6,6 +6,7 @@ describes the messages.
 
 import asyncio
 import contextlib
+import itertools
 import mmap
 import socket
 import threading
@@ -17,7 +18,7 @@ import msgspec
 
 from tideover.agent.cache.buffers import Buffer, get_capacity
 from tideover.agent.cache.bundle_pages import Batch, BundlePages, get_page_digests, split_batches
-from tideover.agent.cache.bundles import MIN_SHARE_BYTES, Part, create_entries, list_parts
+from tideover.agent.cache.bundles import Part, create_entries, list_parts
 from tideover.agent.cache.capacity import belongs_on_disk, check_replica_room
 from tideover.agent.cache.page_index import Digests, PageIds, Positions
 from tideover.agent.cache.page_store import create_scratch
@@ -124,7 +125,7 @@ class PeerFetch:
 
         async def index_pieces() -> None:
             self._pieces = await self._fetch_pieces(layout.entries)
-            await self._context.cache.cores.run_share(None, add_pieces)
+            await self._context.cache.run_table_work(add_pieces, sum(map(len, self._pieces)))
 
         page_count = layout.changed_count
         if page_count is None:
@@ -145,9 +146,8 @@ class PeerFetch:
         self._close_streams(is_valid=True)
 
     async def _add_streams(self, byte_count: int) -> None:
-        share_count = self._context.cache.cores.choose_share_count()
-        indices = range(len(self._connections), min(share_count, byte_count // MIN_SHARE_BYTES))
-        await gather_all(map(self._open_stream, indices))
+        share_count = self._context.cache.cores.count_even_shares(byte_count)
+        await gather_all(map(self._open_stream, range(len(self._connections), share_count)))
 
     @contextlib.asynccontextmanager
     async def _reporting_corruption(self) -> AsyncIterator[None]:
@@ -192,23 +192,23 @@ class PeerFetch:
         self, receive: Callable[[socket.socket, Iterator[Item]], None], items: list[Item]
     ) -> None:
         """Divide `items` among the streams as they become free. One failure ends all."""
-        queue = deque(items)
+        queue = deque(items[len(self._streams) :])
 
         def take_items() -> Iterator[Item]:
             with contextlib.suppress(IndexError):
                 while True:
                     yield queue.popleft()
 
-        def run_stream(connection: socket.socket) -> None:
+        def run_stream(connection: socket.socket, first_item: Item) -> None:
             try:
-                receive(connection, take_items())
+                receive(connection, itertools.chain([first_item], take_items()))
             except BaseException:
                 queue.clear()
                 raise
 
-        streams = enumerate(self._streams[: len(items)])
+        streams = enumerate(zip(self._streams, items, strict=False))
         run_share = self._context.cache.cores.run_share
-        await gather_all(run_share(index, run_stream, item) for index, item in streams)
+        await gather_all(run_share(index, run_stream, *pair) for index, pair in streams)
 
     async def _fetch_pieces(self, entries: list[PieceEntry]) -> list[memoryview]:
         context, byte_counts = self._context, [entry.byte_count for entry in entries]
@@ -270,7 +270,7 @@ class PeerFetch:
             if ordered:
                 self._receive_pages(connection, *ordered, scratch)
 
-        selections = await self._context.cache.cores.run_share(None, select_missing)
+        selections = await context.cache.run_table_work(select_missing)
         context.cache.note_fetch(self._key[1], self.pages)
         missing_count = sum(map(len, selections))
         missing_bytes = missing_count * PAGE_BYTES

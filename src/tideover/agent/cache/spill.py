@@ -57,7 +57,7 @@ async def prepare_capture(cache: BundleCache) -> None:
             if time.monotonic() - kept_at > LEFTOVER_SECONDS:
                 cache.release_leftover(group)
         if store.index.has_garbage:
-            await run_in_thread(store.index.collect_garbage)
+            await cache.run_table_work(store.index.collect_garbage)
         if cache.stagings or cache.transfer_count:
             return
         page_count = estimate_capture_pages(cache)
