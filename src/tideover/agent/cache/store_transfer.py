@@ -241,16 +241,20 @@ class Upload:
         async def reuse_pack(item: tuple[Pack, Indices]) -> None:
             self._check_cancellation()
             if not await self._reuse_pack(item[0], digests.take(item[1], axis=0)):
-                plan.uploads.append((item[1], True))
+                replacements.append(functools.partial(upload_pages, item[1], True))
 
         async def upload_object(upload: Callable[[], None]) -> None:
             self._cpus = self._context.cache.cores.list_cpus()
             await call_store(upload)
 
-        await _run_streams(reuse_pack, plan.copies)
+        replacements: list[Callable[[], None]] = []
         uploads = [functools.partial(self._upload_piece, *item) for item in enumerate(entries)]
         uploads += [functools.partial(upload_pages, *item) for item in plan.uploads]
-        await _run_streams(upload_object, uploads)
+        # The reads use the link's other direction.
+        await gather_all(
+            [_run_streams(reuse_pack, plan.copies), _run_streams(upload_object, uploads)]
+        )
+        await _run_streams(upload_object, replacements)
 
     def _plan_packs(self, ids: PageIds, digests: Digests) -> PackPlan:
         self._check_cancellation()
