@@ -118,6 +118,8 @@ class Benchmark:
         starts = [item.time for item in run.select(history.PhaseStarted)]
         blocked, added, latencies, capture_times = [], [], [], []
         records = [item for item in run.select(history.RecordAppended) if item.level == "memory"]
+        first_seconds = [measure_latency(run, item) for item in records[:WARM_UP_CHECKPOINT_COUNT]]
+        print("capture to commit in the warm-up:", *(f"{item:.2f} s" for item in first_seconds))
         for record in records[WARM_UP_CHECKPOINT_COUNT:]:
             captures = list_captures(run, record.checkpoint_id)
             if record.time > run.step_end_times[-1] - options.interval / 3:
@@ -127,7 +129,7 @@ class Benchmark:
             end_time = record.time + 2 * run.step_seconds
             blocked.append(max(item.pause_seconds for item in captures))
             added.append(measure_window_loss(run, start_time, end_time, options.interval / 3))
-            latencies.append(record.time - capture_time)
+            latencies.append(measure_latency(run, record))
             capture_times.append(captures[0].time)
         if not blocked:
             raise SystemExit("no checkpoint follows the warm-up; raise --seconds")
@@ -206,6 +208,12 @@ class Benchmark:
 
 def list_captures(run, checkpoint_id):
     return [item for item in run.select(history.Captured) if item.checkpoint_id == checkpoint_id]
+
+
+def measure_latency(run, record):
+    """Return the time from the first freeze of a checkpoint to its `record`."""
+    captures = list_captures(run, record.checkpoint_id)
+    return record.time - min(item.time - item.pause_seconds for item in captures)
 
 
 def main():

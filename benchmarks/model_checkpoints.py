@@ -1,4 +1,4 @@
-"""How long a checkpoint blocks an unmodified model, in copies of its ranks' private memory.
+"""How long an unmodified model's checkpoint blocks and takes, in copies of its private memory.
 
     python -m benchmarks.model_checkpoints DIRECTORY [--nodes 2] [--ranks-per-node 2] -- ./model
 
@@ -62,10 +62,14 @@ def main():
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-rank_count:])
     with tempfile.TemporaryDirectory() as directory:
         events, rank_bytes = run_model(options, Path(directory))
-    pauses = {}
+    pauses, start_times, latencies = {}, {}, {}
     for item in events:
         if isinstance(item, history.Captured) and item.step:
             pauses[item.checkpoint_id] = max(pauses.get(item.checkpoint_id, 0), item.pause_seconds)
+            start_times.setdefault(item.checkpoint_id, item.time - item.pause_seconds)
+        elif isinstance(item, history.RecordAppended) and item.checkpoint_id in start_times:
+            latencies.setdefault(item.checkpoint_id, item.time - start_times[item.checkpoint_id])
+    committed = np.array([*latencies.values()][WARM_UP_CHECKPOINT_COUNT:-1])
     blocked = np.array([*pauses.values()][WARM_UP_CHECKPOINT_COUNT:-1])  # The last has no rank.
     if not len(blocked):
         raise SystemExit("no checkpoint follows the warm-up; use a longer run")
@@ -74,6 +78,7 @@ def main():
     print_row("  unit", 1000 * copy_seconds, " ms")
     print_row("  ranks blocked", 1000 * blocked, " ms")
     print_row("  ranks blocked / unit", blocked / statistics.median(copy_seconds))
+    print_row("  capture to commit", 1000 * committed, " ms")
 
 
 if __name__ == "__main__":

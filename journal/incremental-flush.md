@@ -33,7 +33,7 @@ design had a manifest, which two uploaders with different plans would have overw
 My first plan reused the newest checkpoint's packs. That would break a tested promise: after damage a restore falls back to
 the previous one, and one bad block in a shared pack would spoil both, and all later ones. So flush N reuses the packs of N - 2,
 without those that N - 1 has. Static pages are uploaded twice in a job's life, and **the third flush is the first incremental one.**
-The return of `job.run` is the exception: it retires its predecessor soon, and the program waits for it.
+The return of `job.run` was an exception at first, which was [a mistake](static-page-damage.md).
 
 ## Packs
 
@@ -105,10 +105,11 @@ the others. No writer is left then. If one of the tables cannot be read, it keep
 
 ## What stands in the way
 
-- The return uploads the whole image, not only the pages of the state. A checkpoint without the others could not be restored, and would
-  be a new kind of commit. It costs the 46 MB above, and a model's temporaries.
+- The return uploads the changed pages of the whole image, not only those of the state. A checkpoint without the others could not be restored,
+  so it would break P1 and leave no fallback for a damaged final commit, unless the log had a new kind of commit. That is not built.
+  Veros's ACC with `nx` = 1200 on 4 ranks has 1,175 MB of distinct pages, of which the state has 740. Its return uploaded 952 MB in 1.0 s, and the job ended
+  7.4 s after that capture (measured, one run). So the new commit would save 0.2 to 0.45 s (projected).
 - S3 and the file server keep the slow start: about 1.5 s for the first GB of a bundle. With MinIO on the same four cores, 500 MB took 2.7 and
   3.0 s and the third flush, of 260 MB, 2.6 s, at 3.2 to 4.6 CPU s per GB in the agent (one run). That is far from the limit, and not profiled.
-- A reused pack's table and size are checked, but not its pages. Damage at rest stays in every second checkpoint, until a restore finds it.
 - The pieces have 24 bytes for each page, and are uploaded whole.
 - A job that can be resumed still keeps every chunk that it has ever written.

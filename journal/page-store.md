@@ -171,9 +171,9 @@ incompressible pages need 3 + 2d, which is 4.0 and more than the target of 3.8.
 
 ## Damage
 
-A static page is never copied again, so its damage would stay hidden until a load. After each
-checkpoint a node therefore verifies 1/64 of the newest bundle of each group, and all of it if that
-finds damage. A cancelled verification first kept running on a released bundle, where it could have
+A static page is never copied again, so its damage would stay hidden until a load. At first a node
+verified 1/64 of them after each checkpoint, which was [not enough](static-page-damage.md).
+A cancelled verification first kept running on a released bundle, where it could have
 dropped intact pages whose ids were reused. A review found that, and no test.
 
 ## What stands in the way
@@ -221,9 +221,12 @@ So these small jobs gain little: their commits follow the copies at once, and th
 2.8 GB and 4.7 GB of processes, or 16 GB instead of 21 to 23.5.
 
 What remains is held or expected bundles. A second replica adds 1 + d states, and a flush that outlasts
-a commit up to 2d. The file does not shrink afterwards while it is within the budget. A capture still
+a commit up to 2d. A capture still
 takes a slot for each page of the ranks, so the file has at least 3 states however small d is.
 
 A wrong guess: the sum of the processes' PSS rises by one state after a restore. A retainer shares its
-rank's address space, so both report the same pages. The slower transfers after repeated kills in
-`benchmarks.recovery` were not examined.
+rank's address space, so both report the same pages.
+
+The file now also shrinks. After a commit, if it exceeds by an eighth the most that the last 8 captures
+have used or reserved, its pages move down and it is truncated. In the test it goes from 42 to 16 MiB. The price is
+that a later peak clears its pages again, at about 0.2 CPU s per GB (estimated).

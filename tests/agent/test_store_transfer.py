@@ -141,6 +141,19 @@ def test_static_pages_are_compressed_and_verified(tmp_path, damaged_offset):
             asyncio.run(fetch_pages(context))
 
 
+@pytest.mark.parametrize("offset", [0, 4096, -40, -16], ids=["digest", "group", "header", "magic"])
+def test_damaged_piece_is_not_uploaded(tmp_path, offset):
+    async def run():
+        bundle = await caches.capture_pages(context.cache, KEY, CONTENTS[1], step_word=1)
+        bundle.get_view(0)[offset : offset + 8] = b"corrupt!"
+        await Upload(context, bundle, TokenBucket(None)).run()
+
+    context = create_context(tmp_path)
+    with pytest.raises(CorruptDataError):
+        asyncio.run(run())
+    assert not any(key.endswith((".piece", ".json")) for key in context.store.list_keys(""))
+
+
 def test_damaged_page_is_not_uploaded(tmp_path):
     async def run():
         bundle = await caches.capture_pages(context.cache, KEY, *CONTENTS)

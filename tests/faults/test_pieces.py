@@ -205,6 +205,17 @@ def test_damaged_static_page_is_no_copy_of_the_next_checkpoint(job, copy):
     assert job.verify()["revocation_count"] == 0
 
 
+def test_capture_does_not_depend_on_the_damaged_pieces_of_its_base(job):
+    job.start_workload(*ONE_CHECKPOINT, LONG_TIMEOUT, nodes=2)
+    status = job.wait_for_status(lambda status: status.step > status.committed_step > 0)
+    damaged, partner = (node for node in status.nodes if node.ranks)
+    damage_cache(damaged, PIECES, corrupt_each_page)
+    job.run_command("checkpoint")
+    os.killpg(partner.pid, signal.SIGKILL)
+    assert job.wait_for_events(history.RecoveryFinished, 2)[1].step > status.committed_step
+    assert job.verify()["revocation_count"] == 0
+
+
 def test_commit_whose_last_copy_is_corrupt_is_revoked(job):
     job.start_workload(*ONE_CHECKPOINT, "--failure-timeout=2s")
     status = job.wait_for_status(lambda status: status.step > status.committed_step > 0)

@@ -84,6 +84,7 @@ class Network:
             except OSError:  # The peer is gone or is no peer. A real one notices and reports it.
                 connection.close()
 
+        listener.setblocking(False)
         self.partition.add(listener)
         while True:
             try:
@@ -92,6 +93,9 @@ class Network:
                 await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
             else:
                 tasks.start(accept(connection))
+                with contextlib.suppress(OSError):  # uvloop accepts only one in each iteration.
+                    while True:
+                        tasks.start(accept(listener.accept()[0]))
 
     def _configure(self, connection: socket.socket) -> None:
         connection.setblocking(False)

@@ -8,6 +8,7 @@ import numpy as np
 from tideover.agent.cache.page_index import Digests, PageIds, PageIndex, Positions
 from tideover.checkpoint.pages import PAGE_BYTES, ZERO_DIGEST, PageReader
 from tideover.checkpoint.piece import find_section
+from tideover.errors import CorruptDataError
 from tideover.protocol.steps import Stage, get_stage
 
 MIN_BATCH_PAGES = 256
@@ -19,6 +20,12 @@ _ZERO_WORD = np.frombuffer(ZERO_DIGEST, np.int64)[0]
 
 Batch = tuple[int, Positions]
 """The index of a piece, and indices of digests in it."""
+
+
+class _Steps(msgspec.Struct):
+    """The part of `supervisor.pieces.GroupState` that the agent reads."""
+
+    steps: tuple[int, ...]
 
 
 def open_page_section(piece: memoryview) -> PageReader | None:
@@ -36,10 +43,13 @@ def get_page_digests(piece: memoryview) -> Digests:
 
 
 def has_returned(first_piece: memoryview) -> bool:
-    """Return whether a bundle's ranks have ended the last step of `job.run`. See `GroupState`."""
-    section = find_section(first_piece, "group")
-    step_words = msgspec.msgpack.decode(section)["steps"] if section else ()
-    return Stage.RETURNED in map(get_stage, step_words)
+    """Return whether a bundle's ranks have ended the last step of `job.run`."""
+    if (section := find_section(first_piece, "group")) is None:
+        return False
+    try:
+        return Stage.RETURNED in map(get_stage, msgspec.msgpack.decode(section, type=_Steps).steps)
+    except (msgspec.DecodeError, ValueError) as error:
+        raise CorruptDataError(f"the section 'group' of a piece is invalid: {error}") from error
 
 
 def count_page_runs(piece: memoryview) -> int:

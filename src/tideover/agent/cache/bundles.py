@@ -230,23 +230,25 @@ class BundleCache:
                     self._has_new_capture.clear()
                     await self._has_new_capture.wait()
 
-    async def compute_digests(self, bundle: Bundle) -> None:
+    async def compute_digests(self, bundle: Bundle, *, is_switch: bool = False) -> None:
         """Index and hash a bundle that `add_unhashed` added, and announce it.
 
         It counts as a copy only once the pages that the capture has not written are verified.
-        Other nodes can fetch it meanwhile. See journal/static-page-damage.md.
+        Other nodes can fetch it meanwhile. A switch is never committed, and its load verifies each
+        page. See journal/static-page-damage.md.
         """
         bundle.pages = pages = BundlePages(self.page_store.index)
 
         def index_pages() -> tuple[list[Positions], list[int]]:
             pages.add_pieces(views := bundle.list_views())
-            reused = pages.select_present()
+            reused = [] if is_switch else pages.select_present()
             if bundle.staging:
                 with contextlib.suppress(CacheError):  # Then its pages are missing.
                     bundle.staging.adopt_pages(views, pages)
             return reused, pages.count_stored()
 
         with self.count_transfer(), self.unpinning(bundle):
+            await asyncio.sleep(0)  # The report of the capture goes first, since the ranks wait.
             reused, page_counts = await self.run_table_work(index_pages, sum(bundle.byte_counts))
             if bundle.staging:
                 bundle.staging.close()

@@ -17,10 +17,10 @@ from typing import TypeVar
 import msgspec
 
 from tideover.agent.cache.buffers import Buffer, get_capacity
-from tideover.agent.cache.bundle_pages import Batch, BundlePages, get_page_digests, split_batches
+from tideover.agent.cache.bundle_pages import Batch, BundlePages, split_batches
 from tideover.agent.cache.bundles import Part, create_entries, list_parts
 from tideover.agent.cache.capacity import belongs_on_disk, check_replica_room
-from tideover.agent.cache.page_index import Digests, PageIds, Positions
+from tideover.agent.cache.page_index import PageIds, Positions
 from tideover.agent.cache.page_store import create_scratch
 from tideover.agent.cache.peer_sender import (
     CAPTURE_TIMEOUTS,
@@ -66,7 +66,6 @@ class PeerFetch:
         self._connections: list[socket.socket] = []
         self._streams: list[socket.socket] = []  # The connections that have had the layout.
         self._is_cancelled, self._awaits_capture = False, awaits_capture
-        self._pieces: list[memoryview] = []
         self._reused: list[Positions] = []  # The pages that the node had before.
         self._piece_bytes = 0
 
@@ -118,14 +117,14 @@ class PeerFetch:
         check_replica_room(self._context, self, self._key[1], self._piece_bytes)
         await self._add_streams(sum(entry.byte_count for entry in layout.entries))
 
-        def add_pieces() -> None:
-            self.pages.add_pieces(self._pieces)
+        def add_pieces(pieces: list[memoryview]) -> None:
+            self.pages.add_pieces(pieces)
             if expects_pages:
                 self._reused = self.pages.select_present()
 
         async def index_pieces() -> None:
-            self._pieces = await self._fetch_pieces(layout.entries)
-            await self._context.cache.run_table_work(add_pieces, sum(map(len, self._pieces)))
+            pieces = await self._fetch_pieces(layout.entries)
+            await self._context.cache.run_table_work(lambda: add_pieces(pieces), self._piece_bytes)
 
         page_count = layout.changed_count
         if page_count is None:
@@ -243,7 +242,6 @@ class PeerFetch:
 
     async def _fetch_pages(self, indices: list[Positions] | None) -> None:
         context, store = self._context, self._context.cache.page_store
-        digests = list(map(get_page_digests, self._pieces))
 
         def select_missing() -> list[PageIds]:
             if indices is None:
@@ -253,22 +251,22 @@ class PeerFetch:
             positions = store.index.select_by_presence(id_arrays, is_present=False)
             return [item[selected] for item, selected in zip(indices, positions, strict=True)]
 
-        def send_order(connection: socket.socket, batch: Batch) -> tuple[PageIds, Digests]:
+        def send_order(connection: socket.socket, batch: Batch) -> PageIds:
             piece_index, indices = batch
-            ids = self.pages.ids[piece_index]
+            ids: PageIds = self.pages.ids[piece_index]
             # A concurrent fetch may have brought some meanwhile.
             indices = indices[store.index.get_locations(ids[indices]) == MISSING]
             connection.sendall(encode_frame(PageOrder(piece_index, indices.tobytes())))
-            return ids[indices], digests[piece_index].take(indices, axis=0)
+            return ids[indices]
 
         def receive_batches(connection: socket.socket, batches: Iterator[Batch]) -> None:
             scratch, ordered = create_scratch(), None
             for batch in batches:
                 previous, ordered = ordered, send_order(connection, batch)
-                if previous:
-                    self._receive_pages(connection, *previous, scratch)
-            if ordered:
-                self._receive_pages(connection, *ordered, scratch)
+                if previous is not None:
+                    self._receive_pages(connection, previous, scratch)
+            if ordered is not None:
+                self._receive_pages(connection, ordered, scratch)
 
         selections = await context.cache.run_table_work(select_missing)
         context.cache.note_fetch(self._key[1], self.pages)
@@ -280,11 +278,10 @@ class PeerFetch:
             await context.cache.wait_for_captures(context.network.timeout_seconds)
         await self._run_streams(receive_batches, split_batches(selections, len(self._streams)))
 
-    def _receive_pages(
-        self, connection: socket.socket, ids: PageIds, digests: Digests, scratch: memoryview
-    ) -> None:
+    def _receive_pages(self, connection: socket.socket, ids: PageIds, scratch: memoryview) -> None:
         context, store = self._context, self._context.cache.page_store
         call_pages = get_call_bytes(context.inbound) // PAGE_BYTES
+        digests = store.index.get_digests(ids)
         with store.allocate_slots(len(ids)) as slots:
             for start in range(0, len(ids), call_pages):
                 part = slots[start : start + call_pages]

@@ -11,7 +11,7 @@ from typing import TypeVar
 import numpy as np
 
 from tideover.agent.cache.buffers import Buffer
-from tideover.agent.cache.bundle_pages import BundlePages, get_page_digests, has_returned
+from tideover.agent.cache.bundle_pages import BundlePages, has_returned
 from tideover.agent.cache.bundles import Bundle, split_indices
 from tideover.agent.cache.page_index import Digests, PageIds, Positions
 from tideover.agent.cache.page_store import create_scratch
@@ -72,16 +72,10 @@ async def _run_streams(transfer: Callable[[Item], Awaitable[None]], items: Seque
     await gather_all(run_stream() for _ in range(min(STREAM_COUNT, len(items))))
 
 
-def _gather_pages(
-    pages: BundlePages, pieces: Sequence[memoryview], selections: Sequence[Positions]
-) -> tuple[PageIds, Digests]:
-    """Return the ids and the digests of the selected pages of all pieces."""
-    ids = [item.take(indices) for item, indices in zip(pages.ids, selections, strict=True)]
-    digests = [
-        get_page_digests(piece).take(indices, axis=0)
-        for piece, indices in zip(pieces, selections, strict=True)
-    ]
-    return np.concatenate(ids), np.concatenate(digests)
+def _gather_ids(pages: BundlePages, selections: Sequence[Positions]) -> PageIds:
+    """Return the ids of the selected pages of all pieces."""
+    pairs = zip(pages.ids, selections, strict=True)
+    return np.concatenate([ids.take(indices) for ids, indices in pairs])
 
 
 class StoreFetch:
@@ -117,7 +111,7 @@ class StoreFetch:
         views = [self.buffers[index].view[: item.byte_count] for index, item in enumerate(entries)]
         await run_in_thread(self.pages.add_pieces, views)
         self._context.cache.note_fetch(self._key[1], self.pages)
-        await self._download_pages(views)
+        await self._download_pages()
         return entries
 
     def _download(self, indices: Sequence[int], entries: list[PieceEntry]) -> None:
@@ -129,13 +123,14 @@ class StoreFetch:
                 self._key, index, view, entry.digest, self._pace, self._wait_for_retry
             )
 
-    async def _download_pages(self, pieces: list[memoryview]) -> None:
+    async def _download_pages(self) -> None:
         """Download only what the node lacks, which an earlier attempt may have reduced."""
         context, store = self._context, self._context.cache.page_store
         packs = PackStore(context.store, context.job_id, self._wait_for_retry)
         stored = StoredPages(packs, self._key)
         selections = await run_in_thread(self.pages.select_missing)
-        ids, digests = await run_in_thread(_gather_pages, self.pages, pieces, selections)
+        ids = await run_in_thread(_gather_ids, self.pages, selections)
+        digests = await run_in_thread(store.index.get_digests, ids)
 
         def accept_pages(indices: Indices, buffer: Pages, rows: Indices) -> None:
             is_missing = store.index.get_locations(ids[indices]) == MISSING
@@ -231,8 +226,8 @@ class Upload:
     async def _upload_objects(self, entries: list[PieceEntry]) -> None:
         bundle, call_store = self._bundle, self._context.call_store
         selections = await run_in_thread(bundle.pages.select_distinct)
-        views = bundle.list_views()
-        ids, digests = await run_in_thread(_gather_pages, bundle.pages, views, selections)
+        ids = await run_in_thread(_gather_ids, bundle.pages, selections)
+        digests = await run_in_thread(self._context.cache.page_store.index.get_digests, ids)
         plan = await call_store(self._plan_packs, ids, digests) if len(ids) else PackPlan([], [])
 
         def upload_pages(indices: Indices, is_static: bool) -> None:

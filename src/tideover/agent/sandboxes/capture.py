@@ -5,7 +5,6 @@ import contextlib
 import itertools
 
 from tideover.agent.cache.buffers import Buffer, CacheError
-from tideover.agent.cache.bundle_pages import get_page_digests
 from tideover.agent.cache.bundles import Bundle
 from tideover.agent.cache.spill import prepare_full_capture
 from tideover.agent.cache.staging import Staging
@@ -110,9 +109,7 @@ class Capture:
 
     def _supply_base(self, base: Bundle, rank_count: int) -> None:
         """A piece starts with its page section, and that with the digests if it holds no page."""
-        digest_counts = tuple(
-            len(get_page_digests(base.get_view(index))) for index in range(rank_count)
-        )
+        digest_counts = tuple(map(len, base.pages.ids[:rank_count]))  # A piece may be damaged.
         descriptors = [buffer.descriptor for buffer in base.buffers[:rank_count]]
         self._incarnation.send(messages.SupplyBase(digest_counts), descriptors)
 
