@@ -59,19 +59,26 @@ def test_each_page_crosses_the_link_once(nodes, budgets):
 
 
 @pytest.mark.parametrize("budget_bytes", [0, 1 << 30], ids=["disk", "memory"])
-def test_corrupt_page_of_the_receiver_is_reported_and_fetched_again(nodes, budget_bytes):
+def test_corrupt_page_of_the_receiver_is_reported_and_fetched_again(
+    nodes, monkeypatch, budget_bytes
+):
+    """The verification waits for the transfer, which could otherwise replace the page at once."""
+    source, target = nodes.source.cache, nodes.target.cache
+    target.pool.memory_budget_bytes, verify_pages = budget_bytes, target.verify_pages
+
+    async def verify_later(*arguments):
+        await asyncio.gather(*nodes.senders)
+        return await verify_pages(*arguments)
+
     async def run():
-        source, target = nodes.source.cache, nodes.target.cache
-        target.pool.memory_budget_bytes = budget_bytes
         old, _ = await nodes.fetch(await capture_pages(source, ("a", 0), CONTENT))
         damage_page(target, old, 5)
-        new, _ = await nodes.fetch(await capture_pages(source, ("b", 0), CONTENT))
-        assert nodes.target.events[1] == events.BundleCorrupt(old.key)
-        if new is None:  # The page was dropped after the fetch had selected the missing ones.
-            assert nodes.target.events[2].cause == "missing"
-            new, page_count = await nodes.fetch(source.bundles["b", 0])
-            assert page_count == 1
-        assert await read_pages(target, new) == [CONTENT]
+        monkeypatch.setattr(target, "verify_pages", verify_later)
+        assert await nodes.fetch(await capture_pages(source, ("b", 0), CONTENT)) == (None, 0)
+        _, corruption, failure = nodes.target.events
+        assert (corruption, failure.cause) == (events.BundleCorrupt(old.key), "missing")
+        new, page_count = await nodes.fetch(source.bundles["b", 0])
+        assert (await read_pages(target, new), page_count) == ([CONTENT], 1)
 
     asyncio.run(run())
 

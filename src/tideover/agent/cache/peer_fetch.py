@@ -253,11 +253,12 @@ class PeerFetch:
 
         def send_order(connection: socket.socket, batch: Batch) -> PageIds:
             piece_index, indices = batch
-            ids: PageIds = self.pages.ids[piece_index]
+            ids = self.pages.ids[piece_index][indices]
             # A concurrent fetch may have brought some meanwhile.
-            indices = indices[store.index.get_locations(ids[indices]) == MISSING]
-            connection.sendall(encode_frame(PageOrder(piece_index, indices.tobytes())))
-            return ids[indices]
+            is_missing = store.index.get_locations(ids) == MISSING
+            connection.sendall(encode_frame(PageOrder(piece_index, indices[is_missing].tobytes())))
+            missing_ids: PageIds = ids[is_missing]
+            return missing_ids
 
         def receive_batches(connection: socket.socket, batches: Iterator[Batch]) -> None:
             scratch, ordered = create_scratch(), None
