@@ -23,7 +23,14 @@ from tideover.agent.logs.line_writer import LineWriter, write_all
 from tideover.agent.logs.log_recorder import LogRecorder
 from tideover.connections.framing import encode_frame, receive_frame_blocking
 from tideover.errors import StoreError
-from tideover.protocol.history import AnyEntry, CoordinatorStarted, Entry, Phase, PhaseStarted
+from tideover.protocol.history import (
+    AnyEntry,
+    CoordinatorStarted,
+    Entry,
+    NoticeReceived,
+    Phase,
+    PhaseStarted,
+)
 from tideover.protocol.records import JobDescription
 from tideover.protocol.status import JobStatus
 from tideover.store.base import Store
@@ -32,7 +39,7 @@ from tideover.support.tasks import run_in_thread
 from tideover.support.ticks import wait_for_tick
 
 EVENT_FLUSH_SECONDS = 1.0
-# In a larger job the nodes take turns, but for the coordinator, to limit the store's load.
+# In a larger job the nodes take turns, unless they coordinate or are warned, to spare the store.
 MAX_WRITERS_PER_FLUSH = 16
 MAX_LINE_BATCH_BYTES = 1 << 20
 LINES_OVERHEAD_BYTES = 64
@@ -177,7 +184,7 @@ class StandaloneReporter:
 
     def record(self, entry: AnyEntry) -> None:
         self._writer.add(entry)
-        if isinstance(entry, CoordinatorStarted):
+        if isinstance(entry, CoordinatorStarted | NoticeReceived):
             self._ticks_per_flush = 1
         self._logs.handle_entry(entry)
         if description := describe_entry(entry):
