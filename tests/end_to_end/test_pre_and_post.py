@@ -1,6 +1,7 @@
 """The commands of `--pre` and `--post` are part of the protected job."""
 
 import shlex
+import shutil
 
 import pytest
 
@@ -75,6 +76,14 @@ def test_post_command_does_not_follow_a_failed_program(job):
     assert job.launcher.wait() == 1
     assert "rank 2 failed in step 0: the program exited with code 1" in job.launcher.stderr
     assert not job.launcher.stdout
+
+
+def test_program_gets_a_variable_whose_name_is_no_identifier(job):
+    shutil.copy(shutil.which("printenv"), job.directory / "dt=60")
+    options = ["--spares", 0, "-env", "ocean.levels", "a b", "--pre", "true", "--post", "true"]
+    job.start("-n", 1, *options, "./dt=60", "ocean.levels")
+    job.finish()
+    assert job.launcher.stdout == "a b\n"
 
 
 def test_syntax_error_is_refused_at_the_start(job):

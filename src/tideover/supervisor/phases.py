@@ -4,8 +4,10 @@ Each rank is a shell around its program, and the shells synchronize through empt
 directory. So a checkpoint has the phase like any other state of a program.
 """
 
+import os
 import shlex
-from collections.abc import Iterable, Sequence
+import shutil
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
 from tideover.filesystem.settings import PHASE_DIRECTORY
@@ -14,6 +16,7 @@ from tideover.supervisor.messages import GroupSettings
 from tideover.support.exits import describe_exit
 
 SHELL = "/bin/sh"
+_NICE = shutil.which("nice", path=os.defpath) or "nice"
 # Exists from the start of a command until its success, with its option and then its exit status.
 _RESULT_PATH = Path(RUNTIME_DIRECTORY, "phase")
 # A variable of the shell may be one of the program's too, so each has a prefix.
@@ -42,7 +45,11 @@ _PROGRAM = """
 
 
 def wrap_command(
-    settings: GroupSettings, rank: int, words: Sequence[str], rank_variables: Iterable[str]
+    settings: GroupSettings,
+    rank: int,
+    words: Sequence[str],
+    environment: Mapping[str, str],
+    rank_variables: Iterable[str],
 ) -> Sequence[str]:
     """Return what `rank` runs. The commands are serial, so they lack the `rank_variables`."""
     pre_command, post_command = settings.pre_command, settings.post_command
@@ -72,7 +79,18 @@ def wrap_command(
         )
         lines += [_PROGRAM, f"echo --post >{_RESULT_PATH}"]
         lines.append(f"(tideover_rank=0; {loop}; run_command --post {shlex.quote(post_command)}) &")
-    return [SHELL, "-c", "\n".join(lines), "tideover", *words]
+    return [SHELL, "-c", "\n".join(lines), "tideover", *_create_env_prefix(environment), *words]
+
+
+def _create_env_prefix(environment: Mapping[str, str]) -> list[str]:
+    """A shell may drop a variable whose name is no identifier, such as a function of bash."""
+    assignments = [
+        f"{name}={value}"
+        for name, value in environment.items()
+        if not (name.isascii() and name.isidentifier())
+    ]
+    # Without `nice`, `env` would take a program whose path has a `=` for an assignment.
+    return ["/usr/bin/env", "--", *assignments, _NICE, "-n0", "--"] if assignments else []
 
 
 def describe_failure(settings: GroupSettings, *, has_ended: bool) -> str | None:

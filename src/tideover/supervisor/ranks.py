@@ -104,7 +104,7 @@ class RankTrees:
             path = settings.stdin_path if rank == 0 else os.devnull
             stdin = os.open(path, os.O_RDONLY) if path else os.dup(self.stdin.read_descriptor)
             self.root_pids[index] = self._sandbox.start_process(
-                wrap_command(settings, rank, command.words, variables),
+                wrap_command(settings, rank, command.words, environment, variables),
                 environment,
                 command.working_directory,
                 (stdin, streams.stdout.write_descriptor, streams.stderr.write_descriptor),
