@@ -30,5 +30,5 @@ def test_small_growth_and_pages_of_zeros_leave_the_measurement(monkeypatch):
 
 
 @pytest.mark.parametrize(("link_cap", "expected_seconds"), [(None, 8), (10**7, 100)])
-def test_rate_of_an_empty_bundle_is_not_extrapolated(monkeypatch, link_cap, expected_seconds):
-    assert extrapolate(monkeypatch, [0, 0, GB], 0.02, 10**6, link_cap) == (expected_seconds, True)
+def test_rate_of_a_small_bundle_is_not_extrapolated(monkeypatch, link_cap, expected_seconds):
+    assert extrapolate(monkeypatch, [0, 0, GB], 0.5, 10**6, link_cap) == (expected_seconds, True)

@@ -80,6 +80,15 @@ def create_coupled_lab(seed, **changes):
     return create_fleet(faults, seed=seed, **fields | changes)
 
 
+def create_storm(seed, node_count, notice_count):
+    """Return a notice every 6 s, each with a spare, and a sudden loss during a checkpoint."""
+    faults = create_reclaims(seed, 6.0, notice_count, 120.0, is_regular=True)
+    faults.append(Fault(WARM_UP_SECONDS, "kill", "unwarned", trigger="snapshot", delay=12.0))
+    return create_fleet(
+        faults, seed=seed, group_count=node_count, spare_count=notice_count + 1, step_count=120
+    )
+
+
 def measure_scenario(scenario):
     """Return the job's costs, and those of its coordinators."""
     counts, round_times, run_round = Counter(), [], Coordinator._run_round
@@ -112,6 +121,7 @@ def measure_scenario(scenario):
         "stall_count": len({item.checkpoint_id for item in holds}),
         "checkpoint_count": summary.checkpoint_count,
         "rollback_count": summary.rollback_count,
+        "recomputed_step_count": summary.recomputed_step_count,
         "revocation_count": summary.revocation_count,
         "round_count": len(round_times),
         "round_cpu_seconds": round(sum(round_times), 2),
@@ -124,6 +134,7 @@ def measure_scenario(scenario):
 
 def main():
     parser = argparse.ArgumentParser(prog="python -m tests.simulation.fleets", description=__doc__)
+    parser.add_argument("--case", choices=["reclaims", "storm", "coupled-lab"], default="reclaims")
     parser.add_argument("--nodes", type=int, default=20)
     parser.add_argument("--reclaims", type=int, default=20)
     parser.add_argument("--reclaim-interval", type=float, default=154.0, metavar="SECONDS")
@@ -143,6 +154,10 @@ def main():
         step_count=int(faults[-1].time) + 80,
         catch_up_rate=arguments.wait_share,
     )
+    if arguments.case == "storm":
+        scenario = create_storm(arguments.seed, arguments.nodes, arguments.reclaims)
+    elif arguments.case == "coupled-lab":
+        scenario = create_coupled_lab(arguments.seed)
     print(json.dumps(measure_scenario(scenario)))
 
 

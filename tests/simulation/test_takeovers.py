@@ -211,3 +211,10 @@ def test_useless_shadows_become_rare():
     (world,) = run_long_transfers(*faults, catch_up_rate=0.0, seed_count=1, group_count=8)
     assert list_methods(world) == 5 * ["copy"]
     assert len(select_entries(world, history.ShadowStarted)) == 3
+
+
+@pytest.mark.parametrize("allocation_iteration", [0, 35])
+def test_takeover_waits_for_no_checkpoint_while_an_append_is_undecided(allocation_iteration):
+    faults = (Fault(19, "store_outage", duration=60), Fault(20, "reclaim", "coordinator", 120))
+    for world in run_long_transfers(*faults, allocation_iteration=allocation_iteration):
+        assert measure_delay(world, history.TakeoverFinished) < 3 * TRANSFER_SECONDS

@@ -11,8 +11,8 @@ from tideover.support.tasks import run_in_thread
 # The safety margin covers a growth of less than this share, or of less than this transfer time.
 MIN_GROWTH_SHARE = 0.25
 MIN_GROWTH_SECONDS = 1.0
-# A shorter transfer measures mostly latency, so its link is assumed to have at least this rate.
-MIN_MEASURED_SECONDS = 0.25
+# A smaller transfer measures mostly latency, so its link is assumed to have at least this rate.
+MIN_MEASURED_BYTES = 32 << 20
 PRIOR_BYTES_PER_SECOND = 125e6
 
 
@@ -50,7 +50,7 @@ class GrowthMeter:
     ) -> Measurements:
         """Return `costs` for `rank_bytes`. `bundle_bytes` is that of the newest commit."""
         committed_bytes = self._captured_bytes.get(committed_id, self._loaded_bytes)
-        if costs.transfer_seconds < MIN_MEASURED_SECONDS:
+        if costs.transfer_seconds * bytes_per_second < MIN_MEASURED_BYTES:
             bytes_per_second = max(bytes_per_second, PRIOR_BYTES_PER_SECOND)
         bytes_per_second = min(bytes_per_second, self._max_bytes_per_second)
         added_bytes = rank_bytes - committed_bytes

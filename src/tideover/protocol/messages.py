@@ -503,7 +503,7 @@ class Ping(Message, frozen=True):
 
     Attributes:
         is_store_unreachable: The coordinator would not learn that it is deposed, so the agent
-            must read the log and announce its bundles itself.
+            must read the log and announce its bundles itself. A large job tells only a few.
     """
 
     is_store_unreachable: bool = False
@@ -568,6 +568,8 @@ class Delegation(Message, frozen=True):
         switch: Goes on, in the form of a hold.
         hold: Stays in force, since ranks that left it could lose their node before the next cut.
         fault_counts: The coordinator may be among the nodes that it has evicted for a fault.
+        paused_at_id: The hold from which a running recovery repeats no step.
+        departed_ids: The nodes that the groups of that recovery have left.
     """
 
     leader: Leader
@@ -581,6 +583,8 @@ class Delegation(Message, frozen=True):
     evacuation: EvacuationOrder | None = None
     first_copies: tuple[FirstCopy, ...] = ()
     switch: Hold | None = None
+    paused_at_id: str | None = None
+    departed_ids: dict[int, str] = msgspec.field(default_factory=dict)
 
 
 ControlMessage = (

@@ -307,8 +307,10 @@ class Checkpoints:
         if now - attempt.started_at <= self._costs.transfer_timeout_seconds:
             return not groups
         # If notices come faster than copies end, some holder is always departing.
-        time = now + parameters.failure_timeout_seconds
+        limits = (self._costs.latency_seconds, now + parameters.failure_timeout_seconds)
         return all(
-            self._redundancy.is_saved_until((attempt.checkpoint_id, group), digests[group], time)
+            self._redundancy.is_saved_with_departing(
+                (attempt.checkpoint_id, group), digests[group], *limits
+            )
             for group in groups
         )

@@ -342,6 +342,7 @@ class Coordinator:
         self._node_faults.adopt_counts(delegation.fault_counts)
         self._evacuation.adopt_order(delegation.evacuation)
         self._first_copies.adopt_copies(delegation.first_copies)
+        self._recovery.adopt_pause(delegation.paused_at_id, delegation.departed_ids)
         self._takeovers.adopt_states(delegation.takeovers)
         self._departures.quarantine_nodes(delegation.quarantined_ids)
 
@@ -384,6 +385,7 @@ class Coordinator:
             self._evacuation.order,
             tuple(self._first_copies.copies.values()),
             self._checkpoints.export_switch(),
+            *self._recovery.export_pause(),
         )
         environment.output.append(Send(member.connection_id, delegation))
         return True

@@ -4,8 +4,11 @@ Whichever copy ends first saves the bundle, and the other is cancelled. See
 journal/checkpoint-cost.md.
 """
 
+import itertools
 import statistics
+from collections import defaultdict
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from tideover.protocol.coordinator.checkpoint import Attempt, Checkpoints
 from tideover.protocol.coordinator.costs import SLOW_TRANSFER_FACTOR, Costs
@@ -22,6 +25,17 @@ LATE_FACTOR = 1.25
 LATE_SHARE = 0.25
 # A hedge that loses has only shared its source's link, so its group gets none for this long.
 BACKOFF_ATTEMPT_COUNT = 8
+
+
+class _Links(NamedTuple):
+    """The safe nodes that fetch each bundle, and those that fetch none.
+
+    `candidates` has the idle ones for a source's failure domain and a worst `get_partner_order`.
+    """
+
+    receivers: dict[BundleKey, list[Member]]
+    idle_members: dict[Member, None]
+    candidates: dict[tuple[str, tuple[bool, bool]], dict[Member, None]]
 
 
 @dataclass(eq=False)
@@ -42,6 +56,7 @@ class Hedges:
     _target_ids: dict[int, str] = field(default_factory=dict)
     _late_ids: dict[int, list[str]] = field(default_factory=dict)
     _first_attempt_counts: dict[int, int] = field(default_factory=dict)
+    _links: _Links | None = None  # Of one round, whose work would otherwise be quadratic.
 
     def order_copies(self, attempt: Attempt, unsaved_groups: list[int]) -> None:
         """Call after the round's other copies are ordered."""
@@ -49,6 +64,7 @@ class Hedges:
             self._attempt, self._median_seconds, self._target_ids = attempt, None, {}
             self._late_ids, self._median_bytes, self._are_all_late = {}, None, False
             self._attempt_count += 1
+        self._links = None
         self._close_hedges(attempt, unsaved_groups)
         if attempt.captured_at is None or not unsaved_groups:
             return
@@ -113,29 +129,49 @@ class Hedges:
             self._target_ids[group] = target_id
             self._transfers.fetch(target_id, key, attempt.digests.get(group))
 
+    def _index_links(self) -> _Links:
+        links, hedge_ids = (
+            _Links(defaultdict(list), {}, {}),
+            set(self._target_ids.values()),
+        )
+        for member in self._members.list_safe():
+            keys = self._transfers.fetches.get(member.node_id, ())
+            for key in keys:
+                links.receivers[key].append(member)
+            if not (keys or member.node_id in hedge_ids):
+                links.idle_members[member] = None
+        return links
+
     def _choose_target(self, key: BundleKey) -> str | None:
         """Return a node with an idle link, in as good a failure domain as the late copy's."""
-        copies, fetches = self._members.get_copies(key), self._transfers.fetches
-        others = [member for member in self._members.list_safe() if member not in copies]
-        late_targets = [member for member in others if key in fetches.get(member.node_id, ())]
+        self._links = links = self._links or self._index_links()
+        copies = self._members.get_copies(key)
+        late_targets = [member for member in links.receivers[key] if member not in copies]
         if not (copies and late_targets and all(member.is_safe for member in copies)):
             return None
-        late_ids = [member.node_id for member in late_targets]
         domain = next(iter(copies)).node.failure_domain
         worst_order = max(
             get_partner_order(domain, item.node.failure_domain) for item in late_targets
         )
-        candidates = [
-            member.node_id
-            for member in others
-            if not (fetches.get(member.node_id) or member.node_id in self._target_ids.values())
-            and get_partner_order(domain, member.node.failure_domain) <= worst_order
-        ]
-        if not candidates and self._loss_bound.is_waiting:  # Any copy is better than none.
-            others = [member for member in others if member not in late_targets]
-            others.sort(key=lambda member: len(fetches.get(member.node_id, ())))
-            candidates = [member.node_id for member in others[:1]]
-        if not candidates:
+        if (domain, worst_order) not in links.candidates:
+            links.candidates[domain, worst_order] = {
+                member: None
+                for member in links.idle_members
+                if get_partner_order(domain, member.node.failure_domain) <= worst_order
+            }
+        candidates = links.candidates[domain, worst_order]
+        if count := len(candidates) - sum(member in candidates for member in copies):
+            idle = itertools.filterfalse(copies.__contains__, candidates)
+            target = next(itertools.islice(idle, key[1] % count, None))
+            for members in (links.idle_members, *links.candidates.values()):
+                members.pop(target, None)
+        elif self._loss_bound.is_waiting:  # Any copy is better than none.
+            fetches, excluded = self._transfers.fetches, {*copies, *late_targets}
+            others = [member for member in self._members.list_safe() if member not in excluded]
+            if not others:
+                return None
+            target = min(others, key=lambda member: len(fetches.get(member.node_id, ())))
+        else:
             return None
-        self._late_ids[key[1]] = late_ids
-        return candidates[key[1] % len(candidates)]
+        self._late_ids[key[1]] = [member.node_id for member in late_targets]
+        return target.node_id

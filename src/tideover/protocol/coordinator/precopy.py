@@ -45,9 +45,14 @@ class Precopy:
     # The useless shadows in a row, and the takeovers that are yet to get none for that reason.
     _useless_count: int = 0
     _skipped_count: int = 0
+    _pending_append: tuple[int, float] | None = None  # Its record's index, and its start time.
 
     def update_estimates(self, moves: Sequence[tuple[Takeover, Member]]) -> None:
         """Summarize the takeovers, each with its group's owner, so that they can share a switch."""
+        if (pending := self._log.pending) is None:
+            self._pending_append = None
+        elif self._pending_append is None or self._pending_append[0] != pending.index:
+            self._pending_append = (pending.index, self._environment.now)
         first_lags = (item.first_lag[1] for item, _ in moves if item.first_lag)
         lags = (compute_break_even_lag(self._costs.highest, seconds) for seconds in first_lags)
         self._change_seconds = max(lags, default=None)
@@ -119,6 +124,7 @@ class Precopy:
         return (
             takeover.phase == "preparing"
             and owner.measurements.has_grown
+            and not self._is_store_late()
             and seconds < costs.load_timeout_seconds
             and owner.slack_seconds + seconds > RENEWAL_SLACK_FACTOR * latency_seconds
         )
@@ -128,17 +134,21 @@ class Precopy:
         newest, now = self._log.tail.newest_commit, self._environment.now
         if newest is None:
             return False
-        is_held = self._checkpoints.hold is not None or self._costs.lacks_copy_targets
+        # In a storm, a hold that every later takeover joined would never end.
+        hold, latency_seconds = self._checkpoints.hold, self._costs.median_latency_seconds
+        is_late = hold is not None and takeover.started_at > hold.started_at + latency_seconds
+        is_held = (hold is not None and not is_late) or self._costs.lacks_copy_targets
         may_continue = not is_held and self.has_time(takeover, owner)
         if takeover.phase == "shadowing":
             return self._watch_shadow(takeover, standby, owner) and may_continue
-        if not may_continue or standby.refused_id == newest.checkpoint_id:
+        if not may_continue or (standby.refused_id == newest.checkpoint_id and not is_late):
             return False
         if self.needs_renewal(takeover, owner):
             return True
         if takeover.phase == "preparing":
             takeover.enter_phase("preloading", now)
-        if takeover.phase == "preloading" and standby.position == newest.checkpoint_id:
+        is_loaded = standby.position == newest.checkpoint_id
+        if takeover.phase == "preloading" and is_loaded and not is_late:
             if owner.measurements.has_grown:  # The preload has shown nothing of the link.
                 return False
             takeover.note_preload(now)
@@ -149,6 +159,8 @@ class Precopy:
         if takeover.phase == "logging" and attempt and attempt.cut.label is None:
             takeover.set_base(attempt.checkpoint_id)
             takeover.enter_phase("shadowing", now)
+        if takeover.phase == "logging" and self._is_store_late():
+            return False
         return now - takeover.changed_at < self._costs.load_timeout_seconds
 
     def drop_late_shadow(self, takeover: Takeover, standby: InstanceReport) -> None:
@@ -160,8 +172,16 @@ class Precopy:
         is_late = (
             switch is not None and switch.is_captured and now - switch.cut.changed_at > timeout
         )
+        is_late &= not self._environment.parameters.forces_shadows
         if self._checkpoints.hold is not None or (is_late and standby.phase == "shadowing"):
             takeover.set_base(None)
+
+    def _is_store_late(self) -> bool:
+        """No checkpoint starts during an append, and no takeover waits for the store."""
+        parameters = self._environment.parameters
+        if self._pending_append is None or parameters.forces_shadows:
+            return False
+        return self._environment.now - self._pending_append[1] > 2 * parameters.heartbeat_seconds
 
     def _is_shadow_due(self, takeover: Takeover, owner: Member) -> bool:
         seconds = self.estimate_switch_seconds(takeover, owner)

@@ -62,6 +62,14 @@ class Recovery:
         """Apply a member's report."""
         self.interrupted_step = max(self.interrupted_step, state.interrupted_step)
 
+    def export_pause(self) -> tuple[str | None, dict[int, str]]:
+        """Return the fields of a `Delegation` that describe the running recovery."""
+        return self._paused_at_id, dict(self._departed_ids) if self._paused_at_id else {}
+
+    def adopt_pause(self, paused_at_id: str | None, departed_ids: dict[int, str]) -> None:
+        """Continue the recovery of the coordinator that delegated its role."""
+        self._paused_at_id, self._departed_ids = paused_at_id, dict(departed_ids)
+
     def adopt_plan(self) -> None:
         """Continue the running plan if all of its owners report it. Otherwise roll back."""
         members = list(self._members.by_node.values())
@@ -87,8 +95,9 @@ class Recovery:
         if not self._can_continue(header, len(current_groups)):
             # Groups that have moved during a delegated hold report no capture of it.
             hold = self._checkpoints.get_captured_hold()
+            paused_at_id = hold.checkpoint_id if hold else self._paused_at_id
             self.roll_back("the coordinator changed and not every group reports the same plan")
-            self._paused_at_id = hold.checkpoint_id if hold else self._find_common_hold()
+            self._paused_at_id = paused_at_id or self._find_common_hold()
             if self._paused_at_id is None:
                 self._log.count_sudden_loss()
 

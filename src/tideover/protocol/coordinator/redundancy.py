@@ -51,13 +51,21 @@ class Redundancy:
         self._unsaved_groups[checkpoint_id] = unsaved
         return unsaved
 
-    def is_saved_until(self, key: BundleKey, digest: str | None, time: float) -> bool:
-        """Return whether the bundle lacks only one copy, which a departing node has at `time`."""
-        holders, safe_node_count = self._members.list_holders(key, digest), len(self.safe_members)
-        copy_count = sum(member.is_safe for member in holders) + any(
-            not (member.is_safe or member.is_quarantined) and member.deadline > time
-            for member in holders
-        )
+    def is_saved_with_departing(
+        self, key: BundleKey, digest: str | None, min_slack_seconds: float, min_deadline: float
+    ) -> bool:
+        """Return whether the bundle is replicated if departing holders count.
+
+        Those with `min_slack_seconds` count like safe ones. Of the others, one counts if it stays
+        beyond `min_deadline`.
+        """
+        holders = [
+            item for item in self._members.list_holders(key, digest) if not item.is_quarantined
+        ]
+        late_holders = [item for item in holders if item.slack_seconds < min_slack_seconds]
+        copy_count = len(holders) - len(late_holders)
+        copy_count += any(member.deadline > min_deadline for member in late_holders)
+        safe_node_count = len(self.safe_members)
         return safe_node_count >= MIN_COPY_COUNT and is_replicated(
             copy_count, safe_node_count, self._replica_count
         )

@@ -64,7 +64,7 @@ class Replication:
         for commit in self._log.list_cached_commits():
             for group in self._redundancy.list_unsaved_groups(commit.checkpoint_id, commit.digests):
                 key = (commit.checkpoint_id, group)
-                self._transfers.protect(key, commit.digests[group], is_lazy=is_lazy)
+                self._transfers.protect(key, commit.digests[group], is_lazy=is_lazy, is_repair=True)
         if not is_lazy:
             self._spread_newest_commit()
 
@@ -78,14 +78,20 @@ class Replication:
         moving_groups = set(self._takeovers.list_ready_groups() if may_defer else ())
         moving_groups.difference_update(self._takeovers.list_refused_groups())
         is_burst = len(self._takeovers.list_warned_owners()) > 1
+        is_periodic = not (attempt.is_hold or self._takeovers.by_group)
+        is_hedged = attempt.is_captured and (is_periodic or self._loss_bound.is_waiting)
+        # Its copies would otherwise share the links of the commit's repairs.
+        is_repair = not is_hedged and self._transfers.has_repairs()
+        is_awaited = self._map.header.state == "restoring"
         for group in attempt.summaries:
             key = (attempt.checkpoint_id, group)
             if group in moving_groups or (moving_groups and not is_burst and self._may_defer(key)):
                 self._transfers.defer_copies(key, attempt.digests.get(group))
             else:
-                self._transfers.protect(key, attempt.digests.get(group))
-        is_periodic = not (attempt.is_hold or self._takeovers.by_group)
-        if attempt.is_captured and (is_periodic or self._loss_bound.is_waiting):
+                self._transfers.protect(
+                    key, attempt.digests.get(group), is_repair=is_repair, is_awaited=is_awaited
+                )
+        if is_hedged:
             digests = [attempt.digests.get(group) for group in self._environment.groups]
             groups = self._redundancy.list_unsaved_groups(attempt.checkpoint_id, digests)
             self._hedges.order_copies(attempt, groups)

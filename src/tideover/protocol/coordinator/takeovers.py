@@ -128,6 +128,10 @@ class Takeovers:
         ]
         return sorted(owners, key=lambda item: item[1].deadline)
 
+    def list_departing_source_ids(self) -> set[str]:
+        """Return the departing nodes whose links a takeover needs."""
+        return {owner.node_id for _, owner in self._list_moves() if not owner.is_safe}
+
     def list_urgent_owners(self) -> list[Member]:
         """Return the owner of each group whose node has reached its last safe moment."""
         return [owner for _, owner in self.list_warned_owners() if owner.is_urgent]
@@ -142,7 +146,9 @@ class Takeovers:
             position, capture = self._map.header.position, self._source_captures.get(group)
             capture = capture if capture and capture.checkpoint_id == position else None
         elif takeover.phase == "preloading" and commit is not None:
-            position = commit.checkpoint_id
+            # The agent takes a load of the hold for one that no running rank can notice.
+            is_hold = hold is not None and hold.checkpoint_id == commit.checkpoint_id
+            position = None if is_hold else commit.checkpoint_id
         elif takeover.phase == "shadowing":
             position = base_id
         elif takeover.needs_hold and hold is not None:

@@ -13,6 +13,7 @@ from tideover.protocol.coordinator.inventory import Inventory
 from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.redundancy import Redundancy
+from tideover.protocol.coordinator.repairs import Repair, Repairs
 from tideover.protocol.coordinator.store_workers import StoreWorkers
 from tideover.protocol.coordinator.takeovers import Takeovers
 from tideover.protocol.identifiers import BundleKey
@@ -74,6 +75,7 @@ class Transfers:
 
     def __post_init__(self) -> None:
         self._store_workers = StoreWorkers(self._environment)
+        self._repairs = Repairs(self._environment, self._costs, self._takeovers)
 
     def start_round(self) -> None:
         """Forget the orders, and remember who carried them out."""
@@ -97,8 +99,9 @@ class Transfers:
         self._is_placement_current = False
         # A notice may end before a retry, so the first refusal starts the upload.
         states = [member.state for member in self._members.by_node.values()]
-        is_warned = any(state.notice_seconds for state in states)
-        self._refused_keys = {key for state in states if is_warned for key in state.refused_keys}
+        notice_count = sum(bool(state.notice_seconds) for state in states)
+        self._refused_keys = {key for state in states if notice_count for key in state.refused_keys}
+        self._repairs.start_round(notice_count)
 
     def restrict_uploads(self, order: EvacuationOrder | None, *, is_deferred: bool) -> None:
         """Upload no checkpoint but that of `order`, if there is one, and none if `is_deferred`."""
@@ -118,6 +121,7 @@ class Transfers:
         for node_id, key in self._deferrable:
             if first_copies.is_link_used(node_id) or node_id in self._reserved_ids:
                 self.fetches[node_id].pop(key, None)
+        self._order_repairs(uploader_ids)
         if first_copies.copies or uploader_ids:
             self._withdraw_busy_sources(uploader_ids)
         for key, copy in first_copies.copies.items():
@@ -131,6 +135,23 @@ class Transfers:
             self.fetches[copy.target_id] = {
                 key: order for key, order in self.fetches[copy.target_id].items() if key == copy.key
             }
+
+    def _order_repairs(self, uploader_ids: set[str]) -> None:
+        """They yield to first copies, and to loads on their targets."""
+        first_copies = self._first_copies
+
+        def can_receive(repair: Repair) -> bool:
+            node_id = repair.target.node_id
+            is_busy = first_copies.is_link_used(node_id) or node_id in self._reserved_ids
+            return not is_busy and repair.key not in self.fetches[node_id]
+
+        sender_ids = {copy.source_id for copy in first_copies.copies.values()}
+        for repair, source in self._repairs.assign_links(sender_ids | uploader_ids, can_receive):
+            holders = sorted(repair.holders, key=lambda item: item is not source)
+            order = self._create_order(repair.key, repair.digest, holders)
+            self.fetches[repair.target.node_id][repair.key] = replace(
+                order, is_source_assigned=True
+            )
 
     def _withdraw_busy_sources(self, uploader_ids: set[str]) -> None:
         """Keep other fetches off the links of first copies' sources and of exclusive uploads."""
@@ -198,11 +219,20 @@ class Transfers:
         """Keep the bundle's holders from being dismissed."""
         self.needed_ids.update(member.node_id for member in self._members.get_copies(key))
 
-    def protect(self, key: BundleKey, digest: str | None, *, is_lazy: bool = False) -> None:
+    def protect(
+        self,
+        key: BundleKey,
+        digest: str | None,
+        *,
+        is_lazy: bool = False,
+        is_repair: bool = False,
+        is_awaited: bool = False,
+    ) -> None:
         """Order the copies that the bundle lacks to be saved without any warned node.
 
         With `is_lazy`, the copy on a warned node is replaced only when that node is about to go. A
         lost copy then waits only for a load from the same holder, which would take twice as long.
+        With `is_repair`, `Repairs` schedules the copies in a burst. `is_awaited` is as there.
         """
         if self._redundancy.is_saved(key, digest):
             return
@@ -225,10 +255,20 @@ class Transfers:
             if sources := self._list_sources(key, digest):
                 self._first_copies.add_request(Request(key, digest, sources, targets[::-1]))
             return
+        is_scheduled = is_repair and safe_count and self._repairs.is_burst
+        sources = self._list_sources(key, digest) if is_scheduled else []
         for node_id in targets:
+            if sources:
+                if (target := self._members.by_node[node_id]) not in sources:
+                    self._repairs.requests.append(Repair(key, digest, sources, target, is_awaited))
+                continue
             if key not in self.fetches[node_id]:
                 self._deferrable.add((node_id, key))
             self.fetch(node_id, key, digest)
+
+    def has_repairs(self) -> bool:
+        """Return whether this round has asked for a repair or a first copy so far."""
+        return bool(self._repairs.requests or self._first_copies.requests)
 
     def defer_copies(self, key: BundleKey, digest: str | None) -> None:
         """Order no copy of the bundle yet. An evacuation's upload of it goes on."""
