@@ -13,6 +13,10 @@ The cause was in the product. A node's transfer time was the shortest of its las
 25 kB bundle of the program's start: 0.02 s, against 3.15 s for the next (measured). So no shadow seemed worthwhile, and the last safe
 moment was too late. The test usually passed because the standby reported its own first sample just before the decision. The estimate is now a rate.
 
+That rate first failed the other way. Two equal ranks share most pages, so the real bundle's fetch gave no rate, and the only one was the latency of
+the 25 kB bundle. A copy of 0.2 s was estimated at 177 s, and a drain on a full store hung in 3 of 5 runs under load. A rate now counts only for bundles
+up to four times as large as a measured one.
+
 | Option for the tests | Result |
 |---|---|
 | Reclaim again until a shadow runs | Passed under stalls, but would have hidden that defect. Removed. |
@@ -30,6 +34,8 @@ With 12 workers on 4 cores, 6 of 259 fault, end-to-end and supervisor tests fail
 | A squeeze, and a pause without packing | The kill at the end of a 5 s or 3 s notice preceded the commit | The test kills after the deadline and the commit |
 | Loss of a standby in a switch | The coordinator chose a hold, so the fault's trigger never came | `--takeover live` |
 | Interval timer and `os.replace` | Starvation: it reached step 185 of 200 in its 200 s | None |
+
+Of 1,599 other tests, with 8 workers, 3 failed: that drain, and two that were new on that day.
 
 Reading found four more programs that could end before their fault. They now wait in their last step.
 

@@ -11,7 +11,7 @@ import pytest
 from tideover.agent.cache.buffers import BufferPool
 from tideover.agent.cache.bundles import BundleCache
 from tideover.agent.cache.mappings import HUGE_PAGE_BYTES
-from tideover.agent.cache.transfers import Transfers
+from tideover.agent.cache.transfers import FetchSample, Transfers
 from tideover.agent.sandboxes.instances import Instances
 from tideover.connections.control import ControlConnections
 from tideover.connections.handshake import Credentials
@@ -70,6 +70,7 @@ def test_preloading_starts_no_thread():
 def test_transfer_time_is_that_of_the_largest_held_bundle():
     cache = SimpleNamespace(bundles={("id", 0): None, ("id", 1): None})
     transfers = Transfers(SimpleNamespace(cache=cache))
-    transfers._bundle_bytes = {0: 190, 1: 10, 2: 900}
-    transfers._rates += [500, 20, 100, 76]  # The first is no longer recent.
+    # The first rate is no longer recent.
+    for group, byte_count, rate in [(0, 190, 500), (1, 10, 20), (2, 900, 100), (0, 190, 76)]:
+        transfers.add_sample(group, FetchSample(byte_count, byte_count, byte_count / rate))
     assert transfers.transfer_seconds == 1.9

@@ -104,3 +104,8 @@ def test_small_bundle_of_the_start_does_not_prevent_a_shadow(monkeypatch):
     seconds = measure_fetches(monkeypatch, (25_000, 25_000, 1 / 64), (30e6, 15e6, 1.5))
     assert seconds == 3.0
     assert is_shadow_worthwhile(Measurements(capture_seconds=0.03, transfer_seconds=seconds))
+
+
+def test_latency_of_a_small_bundle_is_not_taken_for_the_rate(monkeypatch):
+    """The node's own rank has most pages of the second bundle, so that fetch gives no rate."""
+    assert measure_fetches(monkeypatch, (25_000, 25_000, 0.25), (23e6, 4e6, 0.5)) == 0.5

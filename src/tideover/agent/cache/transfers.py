@@ -2,6 +2,7 @@
 
 import time
 from collections import deque
+from typing import NamedTuple
 
 from tideover.agent.cache.buffers import CacheError
 from tideover.agent.cache.bundles import Bundle
@@ -23,6 +24,14 @@ TRANSFER_SAMPLE_COUNT = 3
 MIN_MEASURED_SHARE = 0.25
 
 
+class FetchSample(NamedTuple):
+    """A fetch from a peer. `link_bytes` includes those of concurrent fetches."""
+
+    bundle_bytes: int
+    link_bytes: int
+    seconds: float
+
+
 class Transfers:
     """The running fetches and uploads.
 
@@ -33,28 +42,42 @@ class Transfers:
     def __init__(self, context: NodeContext) -> None:
         self.flush_bucket = TokenBucket(None)
         self._context = context
-        self._rates: deque[float] = deque(maxlen=TRANSFER_SAMPLE_COUNT)
-        self._bundle_bytes: dict[int, int] = {}  # Of each group's last fetch from a peer.
+        self._rate_samples: deque[FetchSample] = deque(maxlen=TRANSFER_SAMPLE_COUNT)
+        self._last_samples: dict[int, FetchSample] = {}  # By group.
         self._fetches: dict[BundleKey, Fetch] = {}
         self._uploads: dict[BundleKey, Upload] = {}
 
     @property
     def bytes_per_second(self) -> float:
-        """The highest rate of the recent fetches from peers, or 0."""
-        return max(self._rates, default=0.0)
+        """The highest rate of the recent fetches from peers, or 0.
+
+        The rate of a small bundle, as at a program's start, shows only the latency. If the largest
+        bundle is far larger than all those, its own fetch counts, with the pages that it shared.
+        """
+        samples = self._rate_samples
+        if largest := self._find_largest_sample():
+            min_bytes = MIN_MEASURED_SHARE * largest.bundle_bytes
+            if all(item.bundle_bytes < min_bytes for item in samples):
+                return largest.bundle_bytes / largest.seconds
+        return max((item.link_bytes / item.seconds for item in samples), default=0.0)
 
     @property
     def transfer_seconds(self) -> float:
         """The time for the largest held group's bundle, at `bytes_per_second`."""
-        groups = self._bundle_bytes.keys() & {key[1] for key in self._context.cache.bundles}
-        byte_count = max((self._bundle_bytes[group] for group in groups), default=0)
-        return byte_count / self.bytes_per_second if self._rates else 0.0
+        largest = self._find_largest_sample()
+        return largest.bundle_bytes / self.bytes_per_second if largest else 0.0
 
     @property
     def upload_seconds(self) -> float:
         """See `Measurements.upload_seconds`. It is 0 while an upload has measured no rate."""
         times = [item.meter.project_seconds(time.monotonic()) for item in self._uploads.values()]
         return max(times) if times and all(times) else 0.0
+
+    def add_sample(self, group: int, sample: FetchSample) -> None:
+        """Record a completed fetch of a bundle of `group`."""
+        self._last_samples[group] = sample
+        if sample.link_bytes >= MIN_MEASURED_SHARE * sample.bundle_bytes:
+            self._rate_samples.append(sample)
 
     def start_fetch(self, instruction: instructions.StartFetch) -> None:
         """Fetch in the background."""
@@ -78,6 +101,10 @@ class Transfers:
         """Stop an upload, with no further event."""
         if upload := self._uploads.pop(key, None):
             upload.cancel()
+
+    def _find_largest_sample(self) -> FetchSample | None:
+        groups = self._last_samples.keys() & {key[1] for key in self._context.cache.bundles}
+        return max((self._last_samples[group] for group in groups), default=None)
 
     async def _run_fetch(self, fetch: Fetch, instruction: instructions.StartFetch) -> None:
         context, key, start_time = self._context, instruction.key, time.monotonic()
@@ -121,9 +148,8 @@ class Transfers:
                 # Concurrent fetches share the link, and shared pages do not cross it.
                 bundle_bytes = sum(entry.total_bytes for entry in entries)
                 link_bytes = context.received_bytes - start_bytes
-                self._bundle_bytes[key[1]] = bundle_bytes
-                if link_bytes >= MIN_MEASURED_SHARE * bundle_bytes:
-                    self._rates.append(link_bytes / (time.monotonic() - start_time))
+                seconds = time.monotonic() - start_time
+                self.add_sample(key[1], FetchSample(bundle_bytes, link_bytes, seconds))
             context.cache.add_verified(bundle, entries, fetch.pages)
             return
         for buffer in fetch.buffers.values():
