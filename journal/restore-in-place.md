@@ -84,7 +84,7 @@ jobs, without each first kill:
 The next step waits for the replacement, so the survivors' gain does not show in it. With 384 MiB
 most kills came before the next commit and were not counted. The three that were show no gain for
 the survivors (762 to 908 ms against 822 to 1,286), and their transfers took three times as long as
-at a first kill. That is not explained.
+at a first kill. That [did not recur](static-page-damage.md#checkpoints-against-the-release).
 
 Each change's own gain, from single traces on a busy machine, so within about a third:
 
