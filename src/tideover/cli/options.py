@@ -221,7 +221,7 @@ class JobOptions:
     cpu_level: Annotated[
         Literal["native", "x86-64-v2", "x86-64-v3", "x86-64-v4"],
         typer.Option(
-            help="Pin the code that the numerical libraries select.",
+            help="Show the ranks only these features, so that CPU types can mix.",
             case_sensitive=False,
         ),
     ] = "native"

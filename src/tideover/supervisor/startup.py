@@ -127,6 +127,7 @@ def _run_supervisor(
         if restore.is_partial:
             request_pages = functools.partial(_request_pages, descriptors[0])
         if (state := reader.state).is_launched:
+            _check_descriptor_limit(state)
             sandbox.continue_clocks(read_clocks(reader.get_section("image")))
         else:
             state = replace(state, first_runtime_descriptor=get_first_runtime_descriptor())
@@ -140,6 +141,14 @@ def _run_supervisor(
         for descriptor in descriptors:
             os.close(descriptor)
         supervisor.serve()
+
+
+def _check_descriptor_limit(state: GroupState) -> None:
+    if get_first_runtime_descriptor() < state.first_runtime_descriptor:
+        raise ConfigurationError(
+            "this node's hard limit of descriptors (`ulimit -Hn`) is too low for the saved ranks. "
+            f"Raise it to {2 * state.first_runtime_descriptor} on every node, and resume the job"
+        )
 
 
 def _is_refused(restore: messages.Restore, reader: GroupReader) -> bool:
