@@ -19,7 +19,8 @@ a program can compute a wrong result under Intel MPI and the right one here. Ret
 
 ## Results
 
-One run each. The three Fortran programs of `tests/mpi` print what they print under Intel MPI, with `use mpi` and `mpi_f08`. One reference hung in its generalized request.
+One run each. The three Fortran programs of `tests/mpi` print what they print under Intel MPI, with `use mpi` and `mpi_f08`. With `mpi_f08`, one reference hung before its last lines,
+and Intel MPI gave another result for an operation that is not associative.
 MPICH does not build `mpi_f08` with flang 19, so flang compiled only the modules' interfaces, and its programs were compared with gfortran's under MPICH.
 
 A program with `mpi_f08`, sections, `threadprivate` and a dynamic schedule ran on 2 ranks of 2 threads through two reclaims, a kill and a resume. Its files are identical, with ifx

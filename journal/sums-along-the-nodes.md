@@ -30,7 +30,16 @@ Counted from the plans, for the node that sends most:
 With the existing exchange between nodes, 448 ranks would still send about 18 buffers (estimated), since a range of ranks holds about three subtrees. So large buffers now go up a binary
 tree of nodes whose root differs for each slice. Integer reductions use it too.
 
-MEASURED
+Measured with `benchmarks.communication --calls Allreduce` on 4 ranks of a shared Xeon virtual machine, over MPICH's time, one run each. The earlier figures are those of
+[the engine's tuning](engine-tuning.md), from a C program.
+
+| Bytes | 8 | 1 K | 64 K | 1 M |
+|---|---|---|---|---|
+| One node, before | 0.9 to 1.0 | | 0.57 | 0.8 |
+| One node | 1.13 (1.00 to 1.29) | 1.23 (1.12 to 1.37) | 0.45 (0.43 to 0.48) | 0.46 (0.42 to 0.50) |
+| Two nodes | 1.01 (0.96 to 1.07) | 0.38 (0.36 to 0.40) | 0.53 (0.51 to 0.55) | 0.72 (0.68 to 0.75) |
+
+The transport now adds the floats itself, without a pass through the data plane. From C that showed no gain for 8 bytes on one node: 0.89 and 0.92 us, against MPICH's 1.01 and 0.85.
 
 ## What stands in the way
 
