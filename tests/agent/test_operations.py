@@ -12,7 +12,7 @@ def test_checkpoint_repeats_the_highest_required_step_to_the_next_coordinator():
     client, epoch = Mock(), (1, 0, 1)
     client.read_tail.return_value = Mock(outcome=None, index=1)
     client.log.read.return_value = None
-    client.read_status.return_value = JobStatus(state="running", step=157)
+    client.read_status.return_value = JobStatus(state="running", step=157, has_declared_steps=True)
     client.call_leader.side_effect = [
         SaveProgress(epoch, None, required_step=160, step=17),
         None,

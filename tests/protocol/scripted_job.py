@@ -124,10 +124,9 @@ class ScriptedJob:
         self.deadlines[node_id] = self.now + notice_seconds
         self.report(node_id, notice_seconds=notice_seconds)
 
-    def report_step(self, node_id, step, is_awaited=False):
+    def report_step(self, node_id, step, **fields):
         self.progress[node_id] = tuple(
-            Progress(item.instance_id, step, is_awaited=is_awaited)
-            for item in self.states[node_id].instances
+            Progress(item.instance_id, step, **fields) for item in self.states[node_id].instances
         )
 
     def capture_cut(self, step):

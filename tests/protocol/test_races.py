@@ -17,6 +17,7 @@ from tests.protocol.scripted_job import (
 from tideover.protocol import history, instructions
 from tideover.protocol.messages import Failure, LinkFailure
 from tideover.protocol.records import Record
+from tideover.protocol.steps import Stage
 
 CRASH = Failure("crash", "killed by signal 9")
 
@@ -287,6 +288,17 @@ def test_checkpoint_request_waits_until_survivors_report_their_interrupted_step(
     assert job.coordinator.request_save(None, 0).stored_step is None
     job.report("node-1", interrupted_step=35)
     assert job.coordinator.request_save(None, 0).required_step == 35
+
+
+@pytest.mark.parametrize("counts_collectives", [False, True])
+def test_checkpoint_request_forgets_the_collectives_before_declared_steps(counts_collectives):
+    job = ScriptedJob()
+    assert job.coordinator.request_save(None, 99, counts_collectives).required_step == 99
+    for host in HOST_IDS:
+        job.report_step(host, 0, stage=Stage.SETUP)
+        job.report(host)
+    job.run_round()
+    assert job.coordinator.request_save(None, 0).required_step == (0 if counts_collectives else 99)
 
 
 def test_checkpoint_request_includes_the_steps_of_ranks_that_a_crash_ends():

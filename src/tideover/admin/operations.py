@@ -70,9 +70,10 @@ class Operation:
     def save_checkpoint(self) -> int:
         """Return the step of a checkpoint in the store that holds all work done before the call."""
         tails, epoch = self._follow_log(), None
-        required_step = self._client.read_status().step
+        status = self._client.read_status()
+        required_step = status.step
         while (tail := next(tails)).outcome is None:
-            request = SaveRequest(epoch, required_step)
+            request = SaveRequest(epoch, required_step, not status.has_declared_steps)
             progress = self._client.call_leader(tail, request, SaveProgress)
             self._note_answer(progress)
             if progress is None:

@@ -338,7 +338,9 @@ class Agent:
                 self._submit(events.StopRequested())
                 await self._context.network.reply(connection, self.get_status())
             case requests.SaveRequest():
-                progress = self._node.request_save(request.epoch, request.required_step)
+                progress = self._node.request_save(
+                    request.epoch, request.required_step, request.counts_collectives
+                )
                 self._idleness.note_activity(time.monotonic())
                 self._ticker.set_idle(False)
                 await self._context.network.reply(connection, progress)

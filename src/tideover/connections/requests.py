@@ -29,11 +29,13 @@ class SaveRequest(Request, frozen=True):
     """Answered by a `SaveProgress`, or by None if the node does not coordinate.
 
     `epoch` is None for a new request, and that of the answer for a repeated one.
-    `required_step` is a step that the job is known to have reached.
+    `required_step` is a step that the job is known to have reached. With `counts_collectives` it
+    lapses when the program declares its steps, which start at 0 again.
     """
 
     epoch: Epoch | None
     required_step: int
+    counts_collectives: bool = False
 
 
 class DrainRequest(Request, frozen=True):

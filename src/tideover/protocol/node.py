@@ -61,9 +61,13 @@ class Node:
         """Return the job's status if this node coordinates."""
         return self.coordinator.get_status(now) if self.coordinator else None
 
-    def request_save(self, epoch: Epoch | None, required_step: int) -> SaveProgress | None:
+    def request_save(
+        self, epoch: Epoch | None, required_step: int, counts_collectives: bool = False
+    ) -> SaveProgress | None:
         """Start or continue a request for a checkpoint in the store, if this node coordinates."""
-        return self.coordinator.request_save(epoch, required_step) if self.coordinator else None
+        if self.coordinator is None:
+            return None
+        return self.coordinator.request_save(epoch, required_step, counts_collectives)
 
     def get_poll_time(self) -> float | None:
         """Return when `poll` is due without a further event, if that is before the next sample."""

@@ -222,10 +222,14 @@ class Coordinator:
         """Return a snapshot of the job."""
         return self._status.create_status(now)
 
-    def request_save(self, epoch: Epoch | None, required_step: int) -> SaveProgress:
+    def request_save(
+        self, epoch: Epoch | None, required_step: int, counts_collectives: bool = False
+    ) -> SaveProgress:
         """Start or continue a request for a fresh checkpoint in the store."""
         has_adopted = self._adoption.is_finished
-        return self._save_requests.add_request(epoch, required_step, has_adopted=has_adopted)
+        return self._save_requests.add_request(
+            epoch, required_step, counts_collectives=counts_collectives, has_adopted=has_adopted
+        )
 
     def add_member(self, connection_id: str, hello: Hello, now: float) -> None:
         """Accept an agent. One that reconnects keeps its instances."""

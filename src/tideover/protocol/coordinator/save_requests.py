@@ -27,14 +27,23 @@ class SaveRequests:
     _recovery: Recovery
     _epoch: Epoch | None = None
     _requested_step: int = 0
+    _requested_collective_count: int = 0
     _has_discarded_steps: bool = False
 
     def add_request(
-        self, epoch: Epoch | None, required_step: int, *, has_adopted: bool
+        self,
+        epoch: Epoch | None,
+        required_step: int,
+        *,
+        counts_collectives: bool,
+        has_adopted: bool,
     ) -> SaveProgress:
         """Start a request if `epoch` is None, or continue it. Return its progress."""
         epoch = epoch or self._environment.create_epoch()
-        self._requested_step = max(self._requested_step, required_step)
+        if counts_collectives:
+            self._requested_collective_count = max(self._requested_collective_count, required_step)
+        else:
+            self._requested_step = max(self._requested_step, required_step)
         stored, stored_step = self._log.tail.newest_store_commit, None
         if has_adopted and stored is not None and self._is_fresh(stored, epoch):
             stored_step = stored.step
@@ -72,7 +81,8 @@ class SaveRequests:
 
     @property
     def _required_step(self) -> int:
-        return max(self._requested_step, self._recovery.interrupted_step)
+        collective_count = 0 if self._map.get_stage() else self._requested_collective_count
+        return max(collective_count, self._requested_step, self._recovery.interrupted_step)
 
     def _is_fresh(self, commit: Commit | None, epoch: Epoch) -> bool:
         if commit is None or (commit.step < self._required_step and not commit.is_final):
