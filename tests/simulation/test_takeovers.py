@@ -10,6 +10,7 @@ from tests.simulation.fleets import create_fleet
 from tests.simulation.invariants import InvariantError
 from tests.simulation.run import list_counts, run_scenario, run_seeds, select_entries
 from tests.simulation.scenarios import LOSS_COUNTS, TAKEOVER_TRIGGERS, Fault
+from tests.simulation.shadows import Shadow
 from tideover.analysis.summary import summarize
 from tideover.protocol import history
 
@@ -218,3 +219,10 @@ def test_takeover_waits_for_no_checkpoint_while_an_append_is_undecided(allocatio
     faults = (Fault(19, "store_outage", duration=60), Fault(20, "reclaim", "coordinator", 120))
     for world in run_long_transfers(*faults, allocation_iteration=allocation_iteration):
         assert measure_delay(world, history.TakeoverFinished) < 3 * TRANSFER_SECONDS
+
+
+def test_shadow_that_reports_no_lag_is_not_awaited(monkeypatch):
+    monkeypatch.setattr(Shadow, "get_lag", lambda shadow: None)
+    for world in run_long_transfers(Fault(20, "reclaim", "follower", 120)):
+        assert list_methods(world) == ["copy"]
+        assert measure_delay(world, history.TakeoverFinished) < 4 * TRANSFER_SECONDS

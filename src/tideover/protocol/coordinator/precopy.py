@@ -236,7 +236,11 @@ class Precopy:
         costs, now = self._costs, self._environment.now
         if (lag_seconds := self._get_lag(takeover)) is None:
             if standby.shadow_id == takeover.base_id:
-                is_alive = standby.phase == "shadowing"
+                # It has no lag while its source makes no call, as in a deadlock.
+                is_alive = standby.phase == "shadowing" and (
+                    takeover.note_shadow(now) < self._get_settling_seconds()
+                    or self._environment.parameters.forces_shadows
+                )
             else:
                 is_alive = self._is_base_kept(takeover) and standby.refused_id != takeover.base_id
             return is_alive and now - takeover.changed_at < costs.load_timeout_seconds

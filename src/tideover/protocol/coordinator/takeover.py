@@ -31,6 +31,7 @@ class Takeover:
         is_optional: The group's node is only slow, so the standby yields to any other move.
         preload_seconds: The duration of the preload, once that has ended.
         first_lag: The time and the value of the shadow's first reported lag.
+        shadow_started_at: When the shadow was first reported without a lag.
     """
 
     target: Route
@@ -41,6 +42,7 @@ class Takeover:
     is_optional: bool = False
     preload_seconds: float = 0.0
     first_lag: tuple[float, float] | None = None
+    shadow_started_at: float | None = None
     started_at: float = field(init=False)
 
     def __post_init__(self) -> None:
@@ -62,11 +64,17 @@ class Takeover:
 
     def set_base(self, base_id: str | None) -> None:
         """Order the log and the shadow from the checkpoint `base_id`, or end both with None."""
-        self.base_id, self.first_lag = base_id, None
+        self.base_id, self.first_lag, self.shadow_started_at = base_id, None, None
 
     def note_preload(self, now: float) -> None:
         """The standby has loaded the newest commit."""
         self.preload_seconds = max(self.preload_seconds, now - self.changed_at)
+
+    def note_shadow(self, now: float) -> float:
+        """The shadow runs, and has no lag yet. Return for how many seconds that has been so."""
+        if self.shadow_started_at is None:
+            self.shadow_started_at = now
+        return now - self.shadow_started_at
 
     def note_lag(self, lag_seconds: float, now: float) -> tuple[float, float]:
         """Apply a sample of the shadow, and return `first_lag`."""
