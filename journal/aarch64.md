@@ -73,8 +73,8 @@ The two tests in `tests/data_plane/test_results.py` that compare these fail on A
 
 | Check | CPU, Linux | Result |
 |---|---|---|
-| `tests.corpus --core`: C and Fortran | Neoverse N1, 6.1 | 6 of 6 exact |
-| The same: Python | `max`, 6.12 | 3 of 3 exact |
+| `tests.corpus --core`: C, Fortran and Python | Neoverse N1, 6.1 | 9 of 9 exact, in 17 minutes with the compilation |
+| Its Python entries | `max`, 6.12 | 3 of 3 exact |
 | `tests/tracing`: batches and interrupted calls | Neoverse N1, 6.1 | 18 passed |
 | `tests/tracing`: freezes, signals, restored values and file calls; the allowlist | `max`, 6.1 | 51 passed |
 | `tests.image.stress interruptions.c` | `max`, 6.1 | Exact through 123 captures and 15 restores |
