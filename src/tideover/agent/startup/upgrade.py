@@ -33,6 +33,7 @@ from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.protocol.records import FORMAT_VERSION, EarlierCommit, JobDescription, Record, Upgrade
 from tideover.store.base import Store, refuse_rejected_requests
 from tideover.store.commit_log import CommitLog
+from tideover.support.architecture import IS_AARCH64
 from tideover.support.checks import Check
 from tideover.support.console import print_message
 
@@ -180,6 +181,8 @@ def _run_upgrade(
     kind, source = get_released_kind(released.identity), find_source(log, job, tail)
     if tail.failure and tail.failure.is_permanent:
         raise ConversionError("has checkpoints that its release has found to be incomplete")
+    if IS_AARCH64:
+        raise ConversionError("runs on AArch64, where MAX and MIN can differ from its release's")
     first_record = log.read(1) if job.origin else None
     if job.origin and (not source or (first_record and source[0] in first_record.commits)):
         raise ConversionError("has saved no step since its --restart-from")
