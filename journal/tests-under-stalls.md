@@ -35,7 +35,8 @@ With 12 workers on 4 cores, 6 of 259 fault, end-to-end and supervisor tests fail
 | Loss of a standby in a switch | The coordinator chose a hold, so the fault's trigger never came | `--takeover live` |
 | Interval timer and `os.replace` | Starvation: it reached step 185 of 200 in its 200 s | None |
 
-Of 1,599 other tests, with 8 workers, 3 failed: that drain, and two that were new on that day.
+Of 2,076 other tests, with 6 or 8 workers, 8 failed: that drain and five of `verify` from the same estimate, and two that were new on that day.
+A full run under load also showed that `checkpoint` could wait for a step that counted the collectives before `tideover.init`.
 
 Reading found four more programs that could end before their fault. They now wait in their last step.
 
@@ -43,7 +44,7 @@ Reading found four more programs that could end before their fault. They now wai
 
 | Change | Gain by itself |
 |---|---|
-| The large job runs until its release, instead of 250 steps | Its faults end at step 9 on 32 cores, and the other steps took most of its 6 minutes in a run under load. It now runs 26 more. |
+| The large job runs until its release, instead of 250 steps | Its faults end at step 9 on 32 cores, and the other steps took most of its 6 minutes in a run under load. It now runs 26 more, and took 99 s in another such run. |
 | Long tests start first, from one queue | Not measured alone. The last 35 tests were nearly all fault tests, and one ran after the exclusive test. |
 | The client libraries are built before the first test | 35 s of compilation no longer count against timeouts |
 | More than 16 workers | Not tried. Twelve workers saturate 4 cores, and load causes failures. |

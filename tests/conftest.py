@@ -29,7 +29,7 @@ HARDWARE_SKIP_REASONS = (
 )
 
 # These have the longest tests among those that run a job.
-SLOW_DIRECTORIES = ("veros", "compatibility", "corpus", "faults", "end_to_end")
+SLOW_DIRECTORIES = ("verify", "veros", "compatibility", "corpus", "faults", "end_to_end")
 
 # By default, an example that takes over 200 ms fails, and each run draws other examples.
 hypothesis.settings.register_profile(
