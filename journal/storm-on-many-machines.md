@@ -57,4 +57,11 @@ Those nodes share their libraries' pages; six nodes have 83 MiB each. A node has
 
 ## Rerun
 
-Does the finish end now? That needs a store whose clients do not share its cores, at the size that collapsed.
+Does the finish end now? That needs a store whose clients do not share its cores, at about the size that collapsed.
+
+It does. With all changes above, 224 nodes and 12 spares went through the same storm, with 300 steps and no power loss, in 366 s. The digest and all 225 output files equal the reference's.
+An append took 0.5 s and at most 3.3, the longest time without a step was 21.5 s, the first step came after 23 s, and the finish took 67 s.
+With fewer spares, a takeover waited for a median of 24 s, and four warned nodes ended before one had come. The changes ran together, so the last three have no gain of their own.
+
+- The limit on listings was a semaphore in front of the shared threads, so listings timed out at the start. They have their own threads now, which has not run on machines.
+- **Taking turns has a price:** a lost node takes its last 14 s of events with it, so `tideover check` found no violation but could not verify P1 to P3. A warned node now writes at once. A silent loss still leaves that gap.
