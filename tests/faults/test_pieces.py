@@ -106,10 +106,14 @@ def test_damaged_store_piece_falls_back_to_the_older_commit(job, name, damage):
 
 
 def test_damaged_reused_pack_leaves_the_older_commit_intact(job):
-    """A reused pack is a hard link, so its damage reaches every checkpoint that has it."""
-    job.start_workload(*FREQUENT_CHECKPOINTS)
+    """A reused pack is a hard link, so its damage reaches every checkpoint that has it.
+
+    No flush is periodic, since the upload of a stop reuses no pack if it overlaps with one.
+    """
+    job.start_workload(*ONE_CHECKPOINT)
     for _ in range(4):
-        job.wait_for_commit("store")
+        job.wait_for_status(lambda status: status.step > status.committed_step > 0)
+        job.run_command("checkpoint")
     job.launcher.process.terminate()
     assert job.launcher.wait() == 130
     newest, older = CommitLog(job.store).read_tail().commits
