@@ -74,12 +74,12 @@ and asked for the added assertion that the first job's checkpoints are gone.
 ## The changes since 77c87092
 
 A third reviewer (a language model) read each change to an existing test, to the harness and to the simulator, and the repairs above. No invariant, mutation or seed was removed,
-and no assertion on results was relaxed. Two limits of wall time were given up, because a stall can exceed any such limit. Tests in virtual time hold both.
+and no assertion on results was relaxed. Two limits of wall time were given up, because a stall can exceed any such limit. Tests in virtual time now have both.
 
 | Test | What it no longer checks | Where that is checked |
 |---|---|---|
-| `test_suspended_sandbox_on_spare_does_not_stall_job` | The takeover within 96 s. It waits 200 s. | `tests/agent/test_resources.py` bounds the memory of CPU use at 70 s, and `tests/protocol/test_races.py` the idle load at 20.5 s. |
-| `test_squeeze_with_notices_loses_no_commit`, `test_without_packing_the_job_pauses_and_flushes` | That the save precedes the deadline. The squeeze's last replacements now start after the kills. | `tests/simulation/test_notices.py`. Both tests now also require that no step is lost. |
+| `test_suspended_sandbox_on_spare_does_not_stall_job` | The takeover within 96 s. It waits 200 s. | A new test in `tests/protocol/test_races.py` has the 96 s, with the agent's activity meter and the coordinator. |
+| `test_squeeze_with_notices_loses_no_commit`, `test_without_packing_the_job_pauses_and_flushes` | That the save precedes the deadline. The squeeze's last replacements now start after the kills. | Two new tests in `tests/simulation/test_notices.py` have the same notices and boot times, and kill at the deadlines. |
 | `test_shadows.py`, `test_switches.py` | That the default policy chooses a shadow. The loop over reclaims, which was a retry, is gone. | `tests/agent/test_transfers.py` and `tests/simulation/test_takeovers.py` |
 
 `test_damaged_reused_pack_leaves_the_older_commit_intact` had become dependent on speed. It stops the job and requires reused packs, but concurrent uploads share none, and the log names

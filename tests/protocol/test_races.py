@@ -14,6 +14,7 @@ from tests.protocol.scripted_job import (
     ScriptedJob,
     create_commit,
 )
+from tideover.agent.process_usage import ActivityMeter, ProcessUsage
 from tideover.protocol import history, instructions
 from tideover.protocol.messages import Failure, LinkFailure
 from tideover.protocol.records import Record
@@ -250,6 +251,26 @@ def test_replacement_that_does_not_finish_its_load_moves_to_an_idle_node(is_stan
     job.run_rounds(1.5)
     assert [order.group for order in job.directives["healthy"].instances] == [3]
     assert job.directives["stuck"].is_dismissed
+
+
+@pytest.mark.parametrize("busy_seconds", [0, 1])
+def test_load_that_stops_after_its_use_of_a_core_moves_within_96_seconds(busy_seconds):
+    """The bound of the suspended sandbox in tests/faults/test_availability.py."""
+    job, meter = ScriptedJob(), ActivityMeter()
+    job.join("stuck")
+    job.kill("node-3")
+    job.run_round()
+    job.report_instance("stuck", phase="loading")
+    job.join("healthy")
+    for seconds in range(96):
+        meter.add_sample({1: ProcessUsage(0, 0, 0, 10 * min(seconds, busy_seconds))}, seconds)
+        job.report_step("stuck", 0, is_awaited=True, is_computing=meter.is_computing(seconds))
+        job.run_rounds(1)
+        if job.directives["stuck"].is_dismissed:
+            break
+    assert job.directives["stuck"].is_dismissed
+    assert [order.group for order in job.directives["healthy"].instances] == [3]
+    assert (seconds > 60) == bool(busy_seconds)
 
 
 @pytest.mark.parametrize("is_standby", [False, True])

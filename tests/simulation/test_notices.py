@@ -6,7 +6,7 @@ import pytest
 
 from tests.simulation import mutations
 from tests.simulation.invariants import InvariantError
-from tests.simulation.run import run_scenario
+from tests.simulation.run import list_counts, run_scenario, run_seeds, select_entries
 from tests.simulation.scenarios import (
     FIRST_LINK_SEED,
     LOSS_COUNTS,
@@ -14,6 +14,7 @@ from tests.simulation.scenarios import (
     Scenario,
     generate_scenario,
 )
+from tideover.protocol import history
 
 # 40 GB at 25 Gbit/s.
 TRANSFER_SECONDS = 13.0
@@ -56,6 +57,43 @@ def test_notice_to_node_and_partner_loses_nothing_that_fits(
     """FLEET-1."""
     world = run_scenario(create_scenario(notice_seconds, delay_seconds, spare_count=spare_count))
     assert world.notice_bounds.list_forbidden_counts() == expected
+
+
+@pytest.mark.parametrize("boot_seconds", [2, 3, 6, 7])
+def test_squeeze_is_saved_before_its_deadlines(boot_seconds):
+    """The squeeze of tests/faults/test_capacity.py, with each kill at its deadline."""
+    worlds = run_seeds(
+        Fault(1, "reclaim", "node_and_replica", 5, "store_flush"),
+        Fault(1, "reclaim", "unwarned", 5, "takeover", 0.5),
+        Fault(1, "reclaim", "newest", 5, "takeover", 3),
+        group_count=8,
+        step_count=100,
+        step_seconds=0.1,
+        boot_seconds=boot_seconds,
+        settings={
+            "checkpoint_interval_seconds": 0.3,
+            "store_interval_seconds": 2.0,
+            "pack_delay_seconds": None,
+        },
+        forbidden_counts=("revocation_count", "recomputed_step_count"),
+    )
+    assert set(list_counts(worlds, "injected_fault_count")) == {3}
+    assert min(list_counts(worlds, "takeover_count")) >= 3
+
+
+def test_pause_without_packing_is_saved_before_the_deadline():
+    """Likewise for the pause: no step is repeated after the later loss of every node."""
+    for world in run_seeds(
+        Fault(1, "reclaim", "owner", 3),
+        Fault(8, "kill", "all"),
+        group_count=4,
+        spare_count=0,
+        step_seconds=0.1,
+        boot_seconds=40,  # No replacement ends the pause before the kill.
+        settings={"store_interval_seconds": 3600.0, "pack_delay_seconds": None},
+        forbidden_counts=("recomputed_step_count",),
+    ):
+        assert len(select_entries(world, history.NodeKilled)) == 4
 
 
 @pytest.mark.parametrize(
