@@ -11,8 +11,8 @@ from tideover.sandbox.sandbox import STOP_SIGNAL
 from tideover.support.libc import Call
 
 NODE_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2)
-# Stands for the agent: it stays the parent of the command.
 MKDIR_CALL = Call.MKDIR if Call.MKDIR >= 0 else Call.MKDIRAT
+# Stands for the agent: it stays the parent of the command.
 PARENT = ("sh", "-c", '"$@"; exit', "sh")
 START_DAEMON = "subprocess.Popen('setsid sleep infinity &', shell=True).wait()"
 

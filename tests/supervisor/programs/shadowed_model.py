@@ -16,12 +16,12 @@ import numpy as np
 from mpi4py import MPI
 
 world = MPI.COMM_WORLD
-rank, size, habit = world.rank, world.size, "".join(sys.argv[1:])
+rank, size, variant = world.rank, world.size, "".join(sys.argv[1:])
 is_last = rank == size - 1
 if is_last:
     os.mkdir("fields")
 address = f"\0{os.getcwd()}"[:100]
-if habit == "address" and rank == 0:
+if variant == "address" and rank == 0:
     (holder := socket.socket(socket.AF_UNIX)).bind(address)
 world.Barrier()
 field, step, is_done = np.random.default_rng(rank).random(500_000), 0, False
@@ -39,13 +39,13 @@ with open(f"log-{rank}", "w") as log, open("shared-log", "a") as shared_log:
         print(rank, step, field[0], flush=True)
         if rank == 0:
             print(step, file=shared_log, flush=True)
-        if habit == "socket" and not is_last:
+        if variant == "socket" and not is_last:
             gate.report("step", rank, step)
-        if habit == "random" and rank == 0:  # The shadow then makes other calls, and may block.
+        if variant == "random" and rank == 0:  # The shadow then makes other calls, and may block.
             noise = np.random.default_rng().random(500_000)
             for _ in range(random.SystemRandom().randrange(4)):
                 MPI.COMM_SELF.Barrier()
-        if habit == "address" and rank == 0 and Path("RELEASE").exists():
+        if variant == "address" and rank == 0 and Path("RELEASE").exists():
             holder.close()
             for _ in range(100):  # A standby may hold the address for only a part of a step.
                 with socket.socket(socket.AF_UNIX) as holder:
