@@ -17,6 +17,7 @@ OWN, RIVAL = Mock(index=12), Mock(index=12)
 def test_failed_append_is_repeated_unless_a_rival_has_its_slot(found, expected_append_count):
     context, record = Mock(store_failure_counts={}), OWN
     context.settings.parameters.heartbeat_seconds = 0
+    context.settings.parameters.store_poll_seconds = 0
     context.call_store = partial(NodeContext.call_store, context)
     access = StoreAccess(context, {})
     access.log = Mock()
@@ -32,6 +33,7 @@ def test_failed_append_is_repeated_unless_a_rival_has_its_slot(found, expected_a
 def test_long_attempt_after_short_failures_does_not_count_as_failing():
     context, counts = Mock(store_failure_counts={}), []
     context.settings.parameters.heartbeat_seconds = 0.01
+    context.settings.parameters.store_poll_seconds = 0.01
 
     def transfer():
         counts.extend(context.store_failure_counts.values())
