@@ -107,7 +107,7 @@ class Precopy:
     def end_precopy(self, takeover: Takeover) -> None:
         """The group moves now. Drop a shadow that would not shorten the switch."""
         lag_seconds, first_lag = self._get_lag(takeover), takeover.first_lag
-        if lag_seconds is None or first_lag is None:
+        if lag_seconds is None or first_lag is None or self._is_stuck(lag_seconds, first_lag[1]):
             takeover.set_base(None)
         elif not self._environment.parameters.forces_shadows:
             if lag_seconds <= compute_break_even_lag(self._costs.highest, first_lag[1]):
@@ -249,7 +249,7 @@ class Precopy:
             return False
         seconds = now - start_time
         if seconds < self._get_settling_seconds() or self._environment.parameters.forces_shadows:
-            return True
+            return not self._is_stuck(lag_seconds, first_lag_seconds)
         highest_rate = ((1 + LAG_ERROR_SHARE) * first_lag_seconds - lag_seconds) / seconds
         slack_seconds = owner.slack_seconds - PRECOPY_SLACK_FACTOR * self._shared_switch_seconds
         lowest_lag_seconds = lag_seconds - highest_rate * slack_seconds
@@ -258,6 +258,12 @@ class Precopy:
             and lowest_lag_seconds < compute_break_even_lag(costs.highest, first_lag_seconds)
             and seconds < MAX_SHADOW_TRANSFER_COUNT * costs.highest.transfer_seconds
         )
+
+    def _is_stuck(self, lag_seconds: float, first_lag_seconds: float) -> bool:
+        """Return whether a forced shadow has fallen behind by more than a stall explains."""
+        parameters = self._environment.parameters
+        max_lag_seconds = first_lag_seconds + parameters.failure_timeout_seconds
+        return parameters.forces_shadows and lag_seconds > max_lag_seconds
 
     def _is_base_kept(self, takeover: Takeover) -> bool:
         subjects = (self._checkpoints.attempt, *self._log.list_cached_commits())
