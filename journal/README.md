@@ -8,12 +8,15 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [`tideover verify`](verify.md)
 - [`verify` compares whole runs](verify-of-whole-runs.md)
 - [A check of process images](process-image-check.md)
+- [A copy counts only if its static pages were verified](static-page-damage.md)
 - [A flush uploads only the pages that the store lacks](incremental-flush.md)
 - [A piped standard input](standard-input.md)
 - [A real S3 service](s3-service.md)
 - [A shadow that only predicts pages](shadow-replay.md)
+- [A storm and a power loss on many machines](storm-on-many-machines.md)
 - [A trial of compiled models](compiled-trial.md)
 - [A try of the AWS manual](aws-trial.md)
+- [AArch64](aarch64.md)
 - [All-to-all routes](all-to-all.md)
 - [An independent test of takeovers](independent-test-of-takeovers.md)
 - [Attributes that `state_dict()` omits](omitted-attributes.md)
@@ -21,6 +24,7 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [Baseline](baseline.md)
 - [Binding a rank that is an image](core-binding.md)
 - [Checkpoint intervals and levels](intervals-and-levels.md)
+- [Commands before and after the program](pre-and-post-processing.md)
 - [Communicators across steps](communicators-across-steps.md)
 - [Compiled models](compiled-models.md)
 - [Configuration keys](configuration.md)
@@ -46,14 +50,17 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [Independent check of the promises](promise-check.md)
 - [Independent test with new programs](independent-test-of-programs.md)
 - [Inputs without `--input`: the first record in the store is final](input-records.md)
+- [Intel's Fortran, flang and their OpenMP runtimes](fortran-compilers.md)
 - [Live takeover](live-takeover.md)
 - [Measuring a job that runs as images](benchmarks-on-images.md)
+- [MITgcm on 32 ranks: the ranks' logs](logs-of-many-ranks.md)
 - [MPI's data plane in the rank](mpi-data-plane.md)
 - [Nonblocking collectives and derived datatypes](mpi-surface.md)
 - [Notice sources](notice-sources.md)
 - [One launcher and one configuration per job](one-job-one-configuration.md)
 - [One output directory](shared-output.md)
 - [One page store for each node](page-store.md)
+- [One virtual CPU for each `--cpu-level`](virtual-cpu.md)
 - [One-sided calls, intercommunicators and the rest of MPI](mpi-windows.md)
 - [Ordinary programs](ordinary-programs.md)
 - [Output files](output-files.md)
@@ -74,11 +81,16 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [Review of the source for maintainability](maintainer-review.md)
 - [Running Veros unmodified](veros.md)
 - [Silent differences between a sandbox and `mpiexec`](silent-differences.md)
+- [Slow nodes](slow-nodes.md)
 - [Stalls and failures while healthy nodes exist](stalls.md)
 - [State encoding and exact restore](state-encoding.md)
 - [Stops, signals and identities in the sandbox](sandbox-tracer.md)
+- [Sums of floats along the nodes, with MPICH's bits](sums-along-the-nodes.md)
 - [Takeover with pre-copy, shadow and switch](takeover.md)
+- [Takeovers in bursts, storms and large fleets](bursts-and-storms.md)
 - [Telling a late node from a resume](run-ids.md)
+- [Tests that depend on speed](tests-under-stalls.md)
+- [The commands' times on a long job](command-times.md)
 - [The commit log and the control protocol](commit-log.md)
 - [The compiled engine](engine.md)
 - [The coordinator at 1,000 nodes](coordinator-at-scale.md)
@@ -90,10 +102,12 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [The duration of the test suite](suite-time.md)
 - [The file server and the S3 client](file-server.md)
 - [The file system's names, bytes and locks across groups](file-system-design.md)
+- [The machine lab](machine-lab.md)
 - [The main job and its targets](main-job.md)
 - [The MPI library's interface and control plane](mpi-interface.md)
 - [The planner](planner.md)
 - [The ranks' logs](rank-logs.md)
+- [The run directory at scale](run-directory-at-scale.md)
 - [The run directory's bytes: extents, chunks and a disk that is only a cache](file-storage.md)
 - [The run report](report.md)
 - [The simulator and the history checker](simulator.md)
