@@ -96,3 +96,11 @@ On 255 machines one timeout of the coordinator's made all nodes poll the store, 
 ## What stands in the way
 
 A load of 3.25 s and the changed pages in every stall. Only waves of ranks remove the pages, and they need a capture, a log and a load for each subset of a sandbox.
+
+## Four seeds of the long run
+
+About 55,000 seeds found two more defects. Neither gave a wrong result, and all four seeds are saved.
+
+- **The last safe moment passed between two rounds** (2010129, 2025951). With rounds 0.45 s apart and a margin of 0.53 s, the hold began too late, and a warned reclaim rolled back.
+  A node is now urgent once its slack is below the longest gap between rounds during the present notices, at most one heartbeat. Adding a whole heartbeat to every margin would have cost short notices their switch.
+- **Two obstacles added up across a rollback** (2011647, 2011675), in which no cut is tried, and the job stopped too early. Each generation now counts anew.

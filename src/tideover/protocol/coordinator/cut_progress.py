@@ -50,6 +50,7 @@ class CutProgress:
     _obstacle_count: int = 0
     _obstructed_seconds: float = 0.0
     _obstructed_at: float = 0.0
+    _obstructed_generation: object = None
     # What the last standing cut followed, and the checkpoint that it became.
     _followed_commit: object = None
     _boundary_id: str | None = None
@@ -171,6 +172,10 @@ class CutProgress:
 
     def _back_off(self, attempt: Attempt, obstacle: str) -> None:
         now, parameters = self._environment.now, self._environment.parameters
+        if self._obstructed_generation != (generation := self._map.header.generation):
+            # No cut is tried during a rollback, so the earlier obstacle may have ended meanwhile.
+            self._obstructed_generation = generation
+            self._obstacle_count, self._obstructed_seconds = 0, 0.0
         was_reported, self._obstacle = bool(self.describe_obstacle()), obstacle
         if self._obstacle_count:
             self._obstructed_seconds += min(now - self._obstructed_at, MAX_COUNTED_TRY_SECONDS)

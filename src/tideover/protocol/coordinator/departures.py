@@ -28,6 +28,9 @@ class Departures:
     _map: RankMap
     _hosts: Hosts
     quarantined_ids: set[str] = field(default_factory=set)
+    # The last round with a deadline, and the longest time between two such rounds in a row.
+    _updated_at: float | None = None
+    _round_gap_seconds: float = 0.0
 
     def apply_notice(self, member: Member, seconds_to_deadline: float | None) -> None:
         """Start, update or end the notice that the member reports."""
@@ -89,11 +92,15 @@ class Departures:
 
     def update_slack(self) -> None:
         """Compute the time until each departing member's last safe moment."""
-        now = self._environment.now
+        now, updated_at, self._updated_at = self._environment.now, self._updated_at, None
+        gap_seconds = 0.0 if updated_at is None else max(self._round_gap_seconds, now - updated_at)
+        self._round_gap_seconds = min(gap_seconds, self._environment.parameters.heartbeat_seconds)
         for member in self._members.by_node.values():
             if (departure := member.departure) and departure.deadline is not None:
+                self._updated_at = now
                 seconds = departure.deadline - now - self._costs.compute_margin(member)
-                # A lower estimate must not release a hold, which could not be repeated in time.
-                is_urgent = departure.is_urgent or seconds <= 0
+                # The next round may come too late. A lower estimate must not release a hold, which
+                # could not be repeated in time.
+                is_urgent = departure.is_urgent or seconds <= self._round_gap_seconds
                 departure = replace(departure, slack_seconds=seconds, is_urgent=is_urgent)
                 self._members.set_departure(member, departure)
