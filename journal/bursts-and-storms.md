@@ -99,8 +99,10 @@ A load of 3.25 s and the changed pages in every stall. Only waves of ranks remov
 
 ## Four seeds of the long run
 
-About 55,000 seeds found two more defects. Neither gave a wrong result, and all four seeds are saved.
+About 55,000 seeds found three more defects. None gave a wrong result, and all four seeds are saved.
 
-- **The last safe moment passed between two rounds** (2010129, 2025951). With rounds 0.45 s apart and a margin of 0.53 s, the hold began too late, and a warned reclaim rolled back.
+- **The last safe moment passed between two rounds** (2010129). With rounds 0.45 s apart and a margin of 0.53 s, the hold began too late, and a warned reclaim rolled back.
   A node is now urgent once its slack is below the longest gap between rounds during the present notices, at most one heartbeat. Adding a whole heartbeat to every margin would have cost short notices their switch.
+- **The margin ignored the control messages** (2025951). I first took this seed for the same defect. With delays of 0.3 s a cut took 1.7 s against a margin of 0.5, so a hold was released that could not be repeated.
+  The margin now has four of the round trips that the last cut's first phase measured.
 - **Two obstacles added up across a rollback** (2011647, 2011675), in which no cut is tried, and the job stopped too early. Each generation now counts anew.

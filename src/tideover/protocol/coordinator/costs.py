@@ -19,6 +19,9 @@ from tideover.protocol.takeover_policy import (
 # A member is slow if its last transfer took more than this multiple of the members' median.
 SLOW_TRANSFER_FACTOR = 2
 
+# The phases of a cut, for each of which the coordinator waits for all groups.
+CUT_ROUND_TRIP_COUNT = 4
+
 
 @dataclass(eq=False)
 class Costs:
@@ -45,6 +48,7 @@ class Costs:
     lacks_copy_targets: bool = False
     late_standby_ids: set[str] = field(default_factory=set)
     _has_full_cache: bool = False  # One has refused a bundle during the current notices.
+    _round_trip_seconds: float = 0.0
     _median_transfer_seconds: float = 0.0
     _target_transfer_seconds: float = 0.0
     _slow_ids: set[str] = field(default_factory=set)
@@ -69,6 +73,10 @@ class Costs:
     def load_timeout_seconds(self) -> float:
         """The time after which a standby's fetch and load, behind another copy, count as stuck."""
         return 2 * self.transfer_timeout_seconds + self._parameters.failure_timeout_seconds
+
+    def note_round_trip(self, seconds: float) -> None:
+        """All groups have answered an order after `seconds`. Over a heartbeat is a node's stall."""
+        self._round_trip_seconds = min(seconds, self._parameters.heartbeat_seconds)
 
     def update_estimates(self) -> None:
         """Derive the costs and the capacity for copies from the members' reports."""
@@ -158,4 +166,4 @@ class Costs:
             notice_seconds,
             self.compute_first_copy_latency(member),
         )
-        return max(margin_seconds, min_seconds)
+        return max(margin_seconds + CUT_ROUND_TRIP_COUNT * self._round_trip_seconds, min_seconds)

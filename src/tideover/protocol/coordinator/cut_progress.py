@@ -71,7 +71,10 @@ class CutProgress:
         if attempt is None or attempt.cut.label is not None:
             return
         cut = attempt.cut
+        was_limiting, ordered_at = cut.phase == "limit", cut.changed_at
         cut.collect_reports(self._map.list_instances(), now)
+        if was_limiting and cut.phase != "limit":  # This phase waits only for messages.
+            self._costs.note_round_trip(now - ordered_at)
         if cut.phase == "approach" and (cut.has_arrived or self._is_boundary_overdue(attempt)):
             cut.enter_phase("freeze", now)
         elif cut.phase == "freeze" and cut.obstacle is not None:
