@@ -19,6 +19,7 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [AArch64](aarch64.md)
 - [All-to-all routes](all-to-all.md)
 - [An independent test of takeovers](independent-test-of-takeovers.md)
+- [An independent test of the final system](independent-test-of-the-final-system.md)
 - [Attributes that `state_dict()` omits](omitted-attributes.md)
 - [Audit of the promises](promise-audit.md)
 - [Baseline](baseline.md)
