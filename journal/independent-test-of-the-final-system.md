@@ -33,7 +33,8 @@ kills of a rank, a node or all nodes, pauses, stops and damage. A trace added pa
 | `01ec6320` to `36ab2826` | 18 | 89 (39) | 39 | 20 |
 | `9f9ab1c1` | 9 | 53 (23) | 19 | 20 |
 | `1190a00f` | 3 | 34 (33) | 2 | 2 |
-| `03695cb3`, after the last fix of the protocol; all programs but CPUID | 6 | 37 (20) | 15 | 5 |
+| `03695cb3`; all programs but CPUID | 6 | 37 (20) | 15 | 5 |
+| `1e31ce37`, after the last fix of the protocol; the same programs | 6 | 41 (18) | 24 | 2 |
 
 Three further early runs are under [false alarms](#false-alarms) and [findings](#findings): two differed from the reference, and one timed out.
 
