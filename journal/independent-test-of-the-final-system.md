@@ -34,7 +34,7 @@ kills of a rank, a node or all nodes, pauses, stops and damage. A trace added pa
 | `9f9ab1c1` | 9 | 53 (23) | 19 | 20 |
 | `1190a00f` | 3 | 34 (33) | 2 | 2 |
 | `03695cb3`; all programs but CPUID | 6 | 37 (20) | 15 | 5 |
-| `1e31ce37`, after the last fix of the protocol; the same programs | 6 | 41 (18) | 24 | 2 |
+| `1e31ce37`, after the last fix of the protocol; the same programs | 6 | 41 (18) | 23 | 2 |
 
 Three further early runs are under [false alarms](#false-alarms) and [findings](#findings): two differed from the reference, and one timed out.
 
@@ -71,6 +71,7 @@ Three further early runs are under [false alarms](#false-alarms) and [findings](
 | `tideover checkpoint` waits for the highest step ever reached, which a nondeterministic repeat may never reach. | Open. It costs only the wait. |
 | A damaged chunk that the job needs ends it, whichever checkpoint it resumes. | A documented limit |
 | SIGHUP to every process, not only to the launcher, ends the agents unsaved. | Open. The launcher says so. |
+| One shadow of the Fortran model failed on a record of the shared file. | The takeover copied the pages instead, with the same result. |
 
 ## False alarms
 
