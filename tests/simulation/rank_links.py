@@ -18,6 +18,7 @@ class RankLinks:
         self._peers = {}
         self._written_counts, self._read_counts = Counter(), Counter()
         self._connection_deadlines = {}
+        self._unread = []  # Sent to a group that is held at its capture.
 
     def compute_balance(self):
         """While links are paused, only those count."""
@@ -74,6 +75,11 @@ class RankLinks:
             world.call_later(delay, self._transmit, peer, self.generation, message, deadline)
         return True
 
+    def read_sockets(self):
+        unread, self._unread = self._unread, []
+        for item in unread:
+            self._receive(*item)
+
     def _list_counts(self):
         return self._written_counts, self._read_counts
 
@@ -95,7 +101,9 @@ class RankLinks:
             self._world.call_later(0.5, self._transmit, peer, generation, message, deadline)
 
     def _receive(self, sender, generation, message):
-        if self._peers.get(sender) == generation:
+        if self._instance.is_held and self._instance.position is not None:
+            self._unread.append((sender, generation, message))
+        elif self._peers.get(sender) == generation:
             self._read_counts[sender._instance.group] += 1
             self._instance.receive(sender._instance.group, *message)
 

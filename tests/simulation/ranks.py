@@ -115,6 +115,7 @@ class Instance:
         self._world.invariants.check_resume(self, generation)
         self.links.attach(generation)
         self.attempt, self.is_held, self.position = generation, False, None
+        self.links.read_sockets()
         if self.image.point == "exited":
             self._report(events.EndReached(self.id))
 
