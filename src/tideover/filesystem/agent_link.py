@@ -41,6 +41,8 @@ class Server(Protocol):
 
     def detach(self) -> None: ...
 
+    def set_hold(self, checkpoint_id: str | None) -> None: ...
+
     def pause_requests(self, report_paused: Callable[[], None]) -> None: ...
 
     def resume_requests(self) -> None: ...
@@ -142,6 +144,8 @@ class AgentLink:
                     await self._load(message)
                 case messages.Attach():
                     self._server.attach(message.generation)
+                case messages.SetHold():
+                    self._server.set_hold(message.checkpoint_id)
                 case messages.Detach():
                     self._server.detach()
                 case messages.DropConnections():

@@ -23,6 +23,12 @@ class Attach(Message, frozen=True):
     generation: Epoch
 
 
+class SetHold(Message, frozen=True):
+    """The ranks stay at this checkpoint, or with None go on."""
+
+    checkpoint_id: str | None
+
+
 class Detach(Message, frozen=True):
     pass
 
@@ -223,6 +229,7 @@ ToServer = (
     Load
     | Attach
     | Detach
+    | SetHold
     | DropConnections
     | AddConnection
     | TakeSnapshot

@@ -148,6 +148,9 @@ class FileSystem:
     def resume_requests(self) -> None:
         self._context.device.gate.open()
 
+    def set_hold(self, checkpoint_id: str | None) -> None:
+        self._peers.set_hold(checkpoint_id)
+
     def attach(self, generation: Epoch) -> None:
         self._peers.set_generation(generation)
 

@@ -92,6 +92,10 @@ class FileService:
         self._generation = generation
         self._send(messages.Attach(generation))
 
+    def set_hold(self, checkpoint_id: str | None) -> None:
+        """Until None, serve no peer that has gone on from `checkpoint_id`."""
+        self._send(messages.SetHold(checkpoint_id))
+
     def detach(self) -> None:
         """Close all connections, and open no more."""
         if self._generation is not None:

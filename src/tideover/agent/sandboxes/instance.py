@@ -101,6 +101,8 @@ class SandboxInstance:
             case instructions.Capture() | instructions.Resume() if self.shadowing.is_shadow:
                 raise RuntimeError(f"{instruction} would use the state of a shadow")
             case instructions.Capture() if self._incarnation:
+                if instruction.is_hold:
+                    self.files.set_hold(instruction.checkpoint_id)
                 capture = Capture(
                     self._context, instruction, self.group, self._incarnation, self.files
                 )
@@ -115,6 +117,7 @@ class SandboxInstance:
             case instructions.PauseLinks():
                 self.link_pause.start(instruction)
             case instructions.Freeze() | instructions.EndCut(is_held=False):
+                self.files.set_hold(None)
                 self.link_pause.end()
                 # The connections that have waited for the new plan are accepted first.
                 asyncio.get_running_loop().call_soon(self.links.reconnect)
@@ -197,6 +200,7 @@ class SandboxInstance:
         if generation != self.links.generation:
             self.links.attach(generation, [])
             self.files.attach(generation)
+        self.files.set_hold(None)
         self._generation = generation
         self.links.reconnect()
         self.link_pause.end()
@@ -282,6 +286,7 @@ class SandboxInstance:
                 incarnation = self._use_sandbox()
                 restore = load.create_request(len(self.ranks), request)
                 self.files.load((bundle.buffers[-1], bundle.byte_counts[-1]), bundle.key[0])
+                self.files.set_hold(bundle.key[0])
                 reply = incarnation.call(restore, messages.Restored, descriptors)
                 restored = await load.wait_for_restore(reply, self.files)
         except (CorruptDataError, PageSupplyError) as error:
