@@ -10,6 +10,7 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [A check of process images](process-image-check.md)
 - [A copy counts only if its static pages were verified](static-page-damage.md)
 - [A flush uploads only the pages that the store lacks](incremental-flush.md)
+- [A held group must not change while its peers run](held-groups.md)
 - [A piped standard input](standard-input.md)
 - [A real S3 service](s3-service.md)
 - [A shadow that only predicts pages](shadow-replay.md)
