@@ -1,5 +1,6 @@
 """Enters the sandbox that the agent's first message describes."""
 
+import contextlib
 import functools
 import os
 import socket
@@ -43,14 +44,20 @@ def run_group(channel: socket.socket, retainers: RetainerAccess) -> NoReturn:
             channel, start.settings, sandbox, mpi_settings, arenas, restore, descriptors
         )
     except CorruptDataError as error:
-        send_message(channel, messages.Restored(0, str(error)))
+        _send(channel, messages.Restored(0, str(error)))
     except ConfigurationError as error:
         if request is None:  # The agent expects no event before it uses the sandbox.
             _receive(channel)
-        send_message(channel, messages.Failed("error", str(error)))
-    while channel.recv(1):  # The agent ends the sandbox.
-        pass
-    os._exit(1)
+        _send(channel, messages.Failed("error", str(error)))
+    while True:  # The agent ends the sandbox.
+        for descriptor in _receive(channel)[1]:
+            os.close(descriptor)
+
+
+def _send(channel: socket.socket, message: messages.Reply | messages.Event) -> None:
+    """The agent may have closed `channel` already, which the next receive reports."""
+    with contextlib.suppress(ConnectionError):
+        send_message(channel, message)
 
 
 def _receive(channel: socket.socket) -> tuple[messages.ToSupervisor, list[int]]:
@@ -134,7 +141,7 @@ def _run_supervisor(
     supervisor = Supervisor(channel, settings, state, sandbox, mpi_settings, arenas)
     with supervisor.reporting_failures():
         if reader is not None and restore is not None and _is_refused(restore, reader):
-            send_message(channel, messages.Restored(reader.step, is_refused=True))
+            _send(channel, messages.Restored(reader.step, is_refused=True))
         elif reader is not None:
             supervisor.restore(reader, request_pages)
         del reader  # It maps the agent's buffers.
