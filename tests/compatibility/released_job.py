@@ -17,7 +17,7 @@ MARKER_OPTIONS = (
     *("--restart-files", "restart.{step}.{rank}"),
     *("--restart-hook", "sh -c 'echo {step} 0.25 > settings.txt'"),
 )
-UPGRADE_MESSAGE = "upgraded the job to format version 3"
+UPGRADE_MESSAGE = "upgraded the job to format version 4"
 FINISH_MESSAGE = "an earlier release runs it to its end"
 
 

@@ -12,7 +12,7 @@ from tideover.store.commit_log import CommitLog
 def assert_release_refuses(released):
     command = released.job.try_command("run", *released.command, executable=released.executable)
     assert command.returncode == 1, command.describe_result()
-    assert "format version 3" in command.stderr
+    assert "format version 4" in command.stderr
 
 
 def test_agents_upgrade_killed_job_together_on_file_server(released):

@@ -20,6 +20,7 @@ from tideover.agent.logs.descriptions import describe_start
 from tideover.agent.notifications import Notifier
 from tideover.agent.provisioning.provisioner import Provisioner
 from tideover.agent.settings import NodeSettings
+from tideover.agent.startup.format_version import raise_format_version
 from tideover.agent.startup.job_options import check_job_options
 from tideover.agent.startup.registration import describe_job, register_job
 from tideover.agent.startup.restart import add_origin, import_origin
@@ -198,6 +199,7 @@ def _join_job(
             lease_seconds = settings.parameters.failure_timeout_seconds
             upgraded = upgrade_job(store, proposed, settings, lease_seconds, _check_notice)
             job = register_job(store, add_origin(upgraded, settings, store), settings)
+            job = raise_format_version(store, job, settings.token)
             share_output(store, settings.output_umask)
             import_origin(
                 settings, store, job, lease_seconds=lease_seconds, check_interruption=_check_notice

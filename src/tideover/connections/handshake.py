@@ -14,7 +14,7 @@ from tideover.connections.framing import receive_exactly
 from tideover.errors import ConfigurationError
 
 # Nodes connect only within one version. The requests of commands are the same in all versions.
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 _NONCE_BYTES = 16
 _DIGEST_BYTES = 32
 

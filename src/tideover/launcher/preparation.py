@@ -8,6 +8,7 @@ from tideover.admin.operations import ABANDONED_RUN_OUTCOME
 from tideover.agent.files.copied_store import record_store_copy
 from tideover.agent.files.finished_output import check_finished_output
 from tideover.agent.settings import NodeSettings
+from tideover.agent.startup.format_version import raise_format_version
 from tideover.agent.startup.input_comparison import list_added_names
 from tideover.agent.startup.registration import describe_job, register_job
 from tideover.agent.startup.restart import add_origin, import_origin
@@ -50,7 +51,7 @@ def prepare_job(settings: ClusterSettings, lock: JobLock | None = None) -> tuple
             raise create_running_error(node.store_location, node.job_name)
         discard_job(store, previous_log, lock)
     proposed = upgrade_job(store, proposed, node, lease_seconds=0)
-    job = register_job(store, proposed, node)
+    job = raise_format_version(store, register_job(store, proposed, node), node.token)
     if lock:
         lock.hold_lease(store)
     share_output(store, node.output_umask)

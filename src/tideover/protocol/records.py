@@ -20,7 +20,7 @@ SANDBOX_KEY = "directories of the sandbox"
 # In a job of format version 1 or 2, these mark `--exec` and process images.
 EXECUTABLE_KEY = "executable"
 IMAGE_KEY = "process images"
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 STORE_COMMIT_COUNT = 2
 # The epoch of an upgrade's checkpoint has at least this counter, which no other has.
 UPGRADE_COUNTER = 1 << 48

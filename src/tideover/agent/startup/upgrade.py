@@ -12,6 +12,7 @@ from tideover.agent.files.settings import create_server_settings
 from tideover.agent.settings import NodeSettings
 from tideover.agent.startup.cpu_features import INSTRUCTION_SET_KEY, remove_virtual_cpu
 from tideover.agent.startup.executable import resolve_libraries
+from tideover.agent.startup.format_version import create_mixed_version_error
 from tideover.agent.startup.input_comparison import compare_identities
 from tideover.agent.startup.program import list_input_names
 from tideover.agent.startup.registration import check_equal_jobs
@@ -86,11 +87,7 @@ def upgrade_job(
         elif (log.read_tail(), log.read_job()) == (tail, job):
             if settings.migration:
                 raise UpgradeRefusedError("is running in its earlier format", settings)
-            raise ConfigurationError(
-                f"the job runs under a tideover with format version {job.format_version}, and this "
-                f"one has version {FORMAT_VERSION}; nothing was changed. Use the job's release on "
-                "this node, or run `tideover stop` and resume with this release on every node."
-            )
+            raise create_mixed_version_error(job)
     return proposed
 
 
