@@ -63,3 +63,22 @@ def test_call_of_resumed_peer_waits_and_ends_with_its_generation(is_rollback):
         assert held.log.lines == ["before"] if is_rollback else call.done()
 
     asyncio.run(run_groups())
+
+
+def test_reply_of_resumed_peer_waits():
+    """The collector of orphans calls peers during a hold, and acts on their replies."""
+
+    async def run_groups():
+        groups = []
+        groups += [Group(index, groups) for index in range(2)]
+        resumed, held = groups
+        resumed.peers.set_hold(None)
+        call = asyncio.create_task(held.peers.call(0, held.log.append_line, "query"))
+        await run_event_loop()
+        assert resumed.log.lines == ["query"]
+        assert not call.done()
+
+        held.peers.set_hold(None)
+        await call
+
+    asyncio.run(run_groups())

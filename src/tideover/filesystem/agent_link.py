@@ -146,6 +146,7 @@ class AgentLink:
                     self._server.attach(message.generation)
                 case messages.SetHold():
                     self._server.set_hold(message.checkpoint_id)
+                    self._send(messages.HoldSet())
                 case messages.Detach():
                     self._server.detach()
                 case messages.DropConnections():

@@ -24,7 +24,7 @@ class Attach(Message, frozen=True):
 
 
 class SetHold(Message, frozen=True):
-    """The ranks stay at this checkpoint, or with None go on."""
+    """The ranks stay at this checkpoint, or with None go on. Answered by `HoldSet`."""
 
     checkpoint_id: str | None
 
@@ -98,6 +98,10 @@ class Loaded(Message, frozen=True):
     """`corruption` says why the piece is unusable."""
 
     corruption: str | None = None
+
+
+class HoldSet(Message, frozen=True):
+    pass
 
 
 class SnapshotTaken(Message, frozen=True):
@@ -244,6 +248,7 @@ ToServer = (
 )
 ToAgent = (
     Loaded
+    | HoldSet
     | SnapshotTaken
     | SnapshotRefused
     | PieceWritten

@@ -19,18 +19,18 @@ from collections.abc import Callable, Coroutine
 from typing import Any, ParamSpec, Protocol, TypeVar
 
 import msgspec
-import xxhash
 
 from tideover.filesystem.concurrency import TaskSet
 from tideover.filesystem.records import PROGRAM_ERRORS, raise_errno
+from tideover.protocol.hold_fence import HoldFence
 from tideover.protocol.identifiers import Epoch
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
 Method = TypeVar("Method", bound=Callable[..., Coroutine[Any, Any, Any]])
 
-# The body's size, the generation, the hash of the last checkpoint that the sender has left, the
-# call's id, and a method's index or a reply's errno.
+# The body's size, the generation, the sender's `HoldFence.left_mark`, the call's id, and a method's
+# index or a reply's errno.
 _HEADER = struct.Struct("<I3qQQH")
 _RECONNECT_DELAY_SECONDS = 0.1
 _STREAM_BUFFER_BYTES = 4 << 20
@@ -93,8 +93,7 @@ class Peers:
         self._links: dict[int, _Link] = {}
         self._connections: dict[socket.socket, int] = {}  # The peer's group.
         self._call_ids = itertools.count()
-        self._held_hash: int | None = None
-        self._left_hash, self._has_left = 0, asyncio.Event()
+        self._fence, self._has_hold_changed = HoldFence(), asyncio.Event()
         self._lost_calls: list[_Call] = []  # Keeps their tasks from being collected.
 
     def register_service(self, service: object) -> None:
@@ -139,14 +138,10 @@ class Peers:
     def set_hold(self, checkpoint_id: str | None) -> None:
         """Keep this group at `checkpoint_id` against the peers that have left it; None leaves it.
 
-        A held group enters a new generation without a load, so it must still have that state.
+        Their replies wait too: one could let this group delete an orphan that the checkpoint uses.
         """
-        if checkpoint_id is not None:
-            self._held_hash = xxhash.xxh3_64_intdigest(checkpoint_id.encode())
-            self._has_left.clear()
-        elif self._held_hash is not None:
-            self._left_hash, self._held_hash = self._held_hash, None
-            self._has_left.set()
+        self._fence.set_hold(checkpoint_id)
+        self._has_hold_changed.set()
 
     def set_generation(self, generation: Epoch | None) -> None:
         """Close all connections. While `generation` is None, none is made."""
@@ -205,8 +200,8 @@ class Peers:
     ) -> None:
         # The count of the kernel's outstanding requests bounds the buffer, so there is no drain.
         if not writer.is_closing() and self._generation is not None:
-            header = _HEADER.pack(len(body), *self._generation, self._left_hash, call_id, code)
-            writer.write(header + body)
+            mark = self._fence.left_mark
+            writer.write(_HEADER.pack(len(body), *self._generation, mark, call_id, code) + body)
 
     async def _serve_connection(
         self, connection: socket.socket, group: int, generation: Epoch, is_outgoing: bool
@@ -222,12 +217,13 @@ class Peers:
         with contextlib.suppress(OSError, asyncio.IncompleteReadError):
             while True:
                 header = await reader.readexactly(_HEADER.size)
-                size, *sender_generation, left_hash, call_id, code = _HEADER.unpack(header)
+                size, *sender_generation, sender_mark, call_id, code = _HEADER.unpack(header)
                 if tuple(sender_generation) != generation:
                     break
                 body = await reader.readexactly(size)
-                if not is_outgoing and left_hash == self._held_hash:
-                    await self._has_left.wait()
+                while self._fence.blocks_frame(sender_mark):
+                    self._has_hold_changed.clear()
+                    await self._has_hold_changed.wait()
                 if connection not in self._connections:
                     break
                 handle_frame(call_id, code, body)

@@ -35,6 +35,7 @@ class AsyncChannel(Generic[Incoming]):
         self._handle_end = handle_end
         self._queue: deque[tuple[Any, list[int]]] = deque()
         self._is_closed = False
+        self._suspension_count = 0
         self.received_descriptors: deque[int] = deque()
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(connection.fileno(), self.read_available)
@@ -45,6 +46,21 @@ class AsyncChannel(Generic[Incoming]):
             return
         self._queue.append((message, [os.dup(descriptor) for descriptor in descriptors]))
         self._loop.add_writer(self._connection.fileno(), self._send_queued)
+
+    @property
+    def is_suspended(self) -> bool:
+        return self._suspension_count > 0
+
+    def suspend_sending(self) -> None:
+        """Queue all messages until a matching call of `resume_sending`."""
+        self._suspension_count += 1
+
+    def resume_sending(self) -> None:
+        assert self.is_suspended
+        self._suspension_count -= 1
+        if self._queue:
+            self._loop.add_writer(self._connection.fileno(), self._send_queued)
+            self._send_queued()
 
     def read_available(self) -> None:
         """Handle every message that has arrived."""
@@ -71,6 +87,8 @@ class AsyncChannel(Generic[Incoming]):
                 self._drop_first()
 
     def _try_send(self, message: Any, descriptors: Sequence[int]) -> bool:
+        if self.is_suspended:
+            return False
         try:
             send_message(self._connection, message, descriptors)
         except BlockingIOError:
@@ -82,7 +100,7 @@ class AsyncChannel(Generic[Incoming]):
     def _send_queued(self) -> None:
         while self._queue and self._try_send(*self._queue[0]):
             self._drop_first()
-        if not self._queue:
+        if not self._queue or self.is_suspended:
             self._loop.remove_writer(self._connection.fileno())
 
     def _drop_first(self) -> None:

@@ -14,7 +14,13 @@ from tideover.filesystem.content.disk_cache import CacheFile
 from tideover.support.async_channel import AsyncChannel
 from tideover.support.channel import create_socket_pair
 
-Result = messages.Loaded | messages.SnapshotTaken | messages.SnapshotRefused | messages.PieceWritten
+Result = (
+    messages.Loaded
+    | messages.HoldSet
+    | messages.SnapshotTaken
+    | messages.SnapshotRefused
+    | messages.PieceWritten
+)
 
 _decoder: msgspec.msgpack.Decoder[messages.ToAgent] = msgspec.msgpack.Decoder(messages.ToAgent)
 

@@ -49,6 +49,7 @@ class FileService:
         self._link: ServerLink | None = None
         self._load_result: asyncio.Future[Result | None] | None = None
         self._generation: Epoch | None = None
+        self._is_held = False
         self._end_shadow: Callable[[str], None] | None = None
         self._snapshot_lock = asyncio.Lock()
         self._pause_id, self._is_paused = 0, asyncio.Event()
@@ -92,9 +93,19 @@ class FileService:
         self._generation = generation
         self._send(messages.Attach(generation))
 
-    def set_hold(self, checkpoint_id: str | None) -> None:
-        """Until None, serve no peer that has gone on from `checkpoint_id`."""
-        self._send(messages.SetHold(checkpoint_id))
+    def enter_hold(self, checkpoint_id: str) -> None:
+        """Serve no peer that has gone on from `checkpoint_id`, until `leave_hold`.
+
+        The server executes this before the next snapshot, and before it gets a new connection.
+        """
+        if self._link is not None:
+            self._is_held = True
+            self._link.call(messages.SetHold(checkpoint_id))
+
+    def leave_hold(self) -> "asyncio.Future[Result | None] | None":
+        """Return the server's confirmation, which no rank may precede, or None without a hold."""
+        was_held, self._is_held = self._is_held, False
+        return self._link.call(messages.SetHold(None)) if was_held and self._link else None
 
     def detach(self) -> None:
         """Close all connections, and open no more."""
@@ -213,6 +224,7 @@ class FileService:
         if self._link is not None:
             self._link.close()
         self._link = self._generation = self._end_shadow = None
+        self._is_held = False
         self._close_connections(range(self._settings.group_count))
 
     def _create_label(self, checkpoint_id: str) -> PieceLabel:

@@ -66,8 +66,18 @@ class Incarnation:
 
     @property
     def is_awaited(self) -> bool:
-        """Whether the supervisor owes a reply."""
-        return bool(self._replies)
+        """Whether the supervisor owes a reply, or the file server a confirmation."""
+        return bool(self._replies) or self._channel.is_suspended
+
+    def defer_messages(self, confirmation: "asyncio.Future[Any]") -> None:
+        """Send nothing until `confirmation` has a result. After None, the sandbox is ending."""
+
+        def resume_sending(future: "asyncio.Future[Any]") -> None:
+            if future.result() is not None:
+                self._channel.resume_sending()
+
+        self._channel.suspend_sending()
+        confirmation.add_done_callback(resume_sending)
 
     def call(
         self,

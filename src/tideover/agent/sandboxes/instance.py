@@ -102,7 +102,7 @@ class SandboxInstance:
                 raise RuntimeError(f"{instruction} would use the state of a shadow")
             case instructions.Capture() if self._incarnation:
                 if instruction.is_hold:
-                    self.files.set_hold(instruction.checkpoint_id)
+                    self.files.enter_hold(instruction.checkpoint_id)
                 capture = Capture(
                     self._context, instruction, self.group, self._incarnation, self.files
                 )
@@ -117,7 +117,7 @@ class SandboxInstance:
             case instructions.PauseLinks():
                 self.link_pause.start(instruction)
             case instructions.Freeze() | instructions.EndCut(is_held=False):
-                self.files.set_hold(None)
+                self._leave_hold()
                 self.link_pause.end()
                 # The connections that have waited for the new plan are accepted first.
                 asyncio.get_running_loop().call_soon(self.links.reconnect)
@@ -200,12 +200,17 @@ class SandboxInstance:
         if generation != self.links.generation:
             self.links.attach(generation, [])
             self.files.attach(generation)
-        self.files.set_hold(None)
+        self._leave_hold()
         self._generation = generation
         self.links.reconnect()
         self.link_pause.end()
         self.cuts.resume()
         self._report_end()
+
+    def _leave_hold(self) -> None:
+        """No rank runs before the file server has confirmed, since its calls would pass a fence."""
+        if (confirmation := self.files.leave_hold()) is not None and self._incarnation:
+            self._incarnation.defer_messages(confirmation)
 
     def _start_sandbox(self) -> Incarnation:
         """Return the sandbox for the next launch or load, which is started ahead of either."""
@@ -286,7 +291,7 @@ class SandboxInstance:
                 incarnation = self._use_sandbox()
                 restore = load.create_request(len(self.ranks), request)
                 self.files.load((bundle.buffers[-1], bundle.byte_counts[-1]), bundle.key[0])
-                self.files.set_hold(bundle.key[0])
+                self.files.enter_hold(bundle.key[0])
                 reply = incarnation.call(restore, messages.Restored, descriptors)
                 restored = await load.wait_for_restore(reply, self.files)
         except (CorruptDataError, PageSupplyError) as error:
