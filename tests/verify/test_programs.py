@@ -107,3 +107,19 @@ def test_failing_program_is_not_safe(job):
 
     assert exit_code == 1
     assert text.startswith("NOT SAFE: the job failed without any fault")
+
+
+@pytest.mark.parametrize(("seed", "expected"), [("None", "NOT SAFE"), ("1", "SAFE")])
+def test_growing_file_of_a_stopped_run_is_compared_whole(job, seed, expected):
+    """The first MiBs are equal in every run, and `output/` may have only those."""
+    source = f"""
+        generator = np.random.default_rng({seed})
+        with open(f"{{comm.rank}}.bin", "wb", buffering=0) as history:
+            for step in range(10**9):
+                history.write(generator.bytes(200_000) if step > 20 else bytes(200_000))
+                comm.Barrier()
+                time.sleep(0.01)
+    """
+    _, text = run_verify(job, source, "--steps", 40)
+
+    assert text.startswith(f"{expected}: "), text

@@ -9,6 +9,7 @@ import xxhash
 
 from tideover.admin.client import JobClient
 from tideover.agent.settings import NodeSettings
+from tideover.archive.files import CheckpointFiles
 from tideover.archive.reader import StoredJob
 from tideover.archive.states import map_states
 from tideover.archive.variables import list_variables
@@ -52,12 +53,8 @@ class Result:
 
     def read_job(self, node: NodeSettings) -> None:
         """Fill `files`, `state` and `lines` from the job of `node`, which has ended."""
-        directory = Path(node.store_location, node.job_name, "output")
-        self.files = {
-            str(path.relative_to(directory)): compute_file_digest(path)
-            for path in sorted(directory.rglob("*"))
-            if path.is_file()
-        }
+        is_finished = self.outcome.state == "finished"
+        self.files = _hash_output(node) if is_finished else _hash_checkpoint_files(node)
         client = JobClient(open_store(node.store_location, node.job_name), None)
         records = RankLogReader(client.store, client.job.job_id).read_new_records()
         printed = [record for record in records if isinstance(record, OutputLines)]
@@ -96,6 +93,28 @@ def list_differences(expected: Result, actual: Result, ignored_names: IgnoredNam
         for key, problem in compare_contents(expected.state[rank], actual.state[rank]).items():
             texts.setdefault(key, f"rank {rank}: {key} {problem}")
     return [text for name, text in texts.items() if name not in ignored_names]
+
+
+def _hash_output(node: NodeSettings) -> dict[str, str]:
+    directory = Path(node.store_location, node.job_name, "output")
+    return {
+        str(path.relative_to(directory)): compute_file_digest(path)
+        for path in sorted(directory.rglob("*"))
+        if path.is_file()
+    }
+
+
+def _hash_checkpoint_files(node: NodeSettings) -> dict[str, str]:
+    """Until the finish, `output/` may have a file of an earlier commit than the last."""
+    job = StoredJob(node.store_location, node.job_name, None)
+    checkpoint = job.open_retained_checkpoint(job.list_retained_commits()[0].checkpoint_id)
+    tree, digests = CheckpointFiles(checkpoint).open_output(), {}
+    for name, file in sorted(tree.files.items()):
+        digest = xxhash.xxh3_128()
+        for part in tree.read_file(file):
+            digest.update(part)
+        digests[name] = digest.hexdigest()
+    return digests
 
 
 def _compute_digests(state: object) -> dict[str, str]:

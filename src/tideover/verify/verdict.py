@@ -1,5 +1,6 @@
 """Decides whether a program is safe, and explains why not."""
 
+from collections import Counter
 from collections.abc import Callable
 from typing import Literal, NamedTuple
 
@@ -80,6 +81,12 @@ class Verifier:
             advice = f"Look for a coarse clock, and for an outside service. {_IGNORE_ADVICE}"
             summary = "the results differ after the faults."
             return Verdict("not safe", summary, [*_shorten(differences), advice])
+        if not (
+            reference.state or any(name not in self._ignored_names for name in reference.files)
+        ):
+            advice = "Let the program write its result to a file, or print no times."
+            summary = "the only results are printed lines, which differ without any fault."
+            return Verdict("not verified", summary, [advice])
         notes.append("Printed text that differs between any two runs was not compared.")
         return None
 
@@ -99,7 +106,7 @@ class Verifier:
     def _describe_success(self, reference: Result, faulted: Result, notes: list[str]) -> Verdict:
         counts = {
             "output file(s)": sum(name not in self._ignored_names for name in reference.files),
-            "printed line(s)": sum(map(len, reference.lines.values()))
+            "printed line(s)": _count_equal_lines(reference, faulted)
             * (STANDARD_OUTPUT_NAME not in self._ignored_names),
             "state(s)": len(reference.state),
         }
@@ -130,6 +137,13 @@ def _check_uninterrupted(result: Result) -> Verdict | None:
     if result.outcome.state == "failed":
         return Verdict("not safe", "the job failed without any fault.", [result.outcome.message])
     return Verdict("not verified", f"{result.problem}.", []) if result.problem else None
+
+
+def _count_equal_lines(expected: Result, actual: Result) -> int:
+    return sum(
+        (Counter(lines) & Counter(actual.lines.get(rank, []))).total()
+        for rank, lines in expected.lines.items()
+    )
 
 
 def _shorten(texts: list[str]) -> list[str]:
