@@ -9,7 +9,7 @@ from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.identifiers import BundleKey
-from tideover.protocol.messages import NodeFault
+from tideover.protocol.messages import NodeFault, Refusal
 
 # A node is too small after it has had no room for its own ranks' bundle for this many timeouts.
 REFUSAL_TIMEOUTS = 2
@@ -30,12 +30,7 @@ class CacheRoom:
 
     def make_room(self) -> dict[Member, NodeFault]:
         """Abandon the flush if it is in the way. Return the nodes that are too small without it."""
-        blocked = [
-            (member, refusal)
-            for member in self._members.by_node.values()
-            for refusal in member.state.refusals
-            if self._is_ordered(member, refusal.key)
-        ]
+        blocked = list_blocking_refusals(self._members)
         is_temporary = self._log.pending is not None
         if blocked and self._log.get_pinned_id() is not None:
             self._abandon_flush(blocked[0][0])
@@ -52,10 +47,6 @@ class CacheRoom:
                 faults[member] = NodeFault(message)
         return faults
 
-    def _is_ordered(self, member: Member, key: BundleKey) -> bool:
-        fetches = member.sent_directive.fetches if member.sent_directive else ()
-        return member in self._members.get_copies(key) or any(item.key == key for item in fetches)
-
     def _abandon_flush(self, member: Member) -> None:
         self._environment.report_problem(
             f"abandoning the flush of an earlier checkpoint to make room on {member.node_id}"
@@ -64,3 +55,18 @@ class CacheRoom:
         is_stepping = self._map.header.state == "running" and self._checkpoints.hold is None
         if is_stepping and all(item.is_safe for item in self._members.by_node.values()):
             self._flush.restart_exclusively()  # No later flush would have more room.
+
+
+def list_blocking_refusals(members: Members) -> list[tuple[Member, Refusal]]:
+    """A node reports a refusal until the checkpoint is released, even if another took the copy."""
+
+    def is_ordered(member: Member, key: BundleKey) -> bool:
+        fetches = member.sent_directive.fetches if member.sent_directive else ()
+        return member in members.get_copies(key) or any(item.key == key for item in fetches)
+
+    return [
+        (member, refusal)
+        for member in members.by_node.values()
+        for refusal in member.state.refusals
+        if is_ordered(member, refusal.key)
+    ]

@@ -4,6 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from tideover.protocol.coordinator.adoption import Adoption
+from tideover.protocol.coordinator.cache_room import list_blocking_refusals
 from tideover.protocol.coordinator.capacity import CapacityWait
 from tideover.protocol.coordinator.checkpoint import Checkpoints
 from tideover.protocol.coordinator.costs import Costs
@@ -132,15 +133,29 @@ class StatusView:
         if node_ids := [item.node_id for item in members if item.state.is_store_unreachable]:
             others = f" and {len(node_ids) - 1} more" if node_ids[1:] else ""
             return f"the store requests of {node_ids[0]}{others} keep failing"
-        if member := next((item for item in members if item.state.refusals), None):
-            return f"{member.node_id} lacks room: {member.state.refusals[0].message}"
+        if members and (refusals := list_blocking_refusals(self._members)):
+            return f"{refusals[0][0].node_id} lacks room: {refusals[0][1].message}"
         if self._checkpoints.attempt and (obstacle := self._cut_progress.describe_obstacle()):
             return obstacle
+        if state == "running" and (stall := self._describe_stall()):
+            return stall
         if self._recovery.is_finishing or self._log.may_return():
             return ""
         newest = self._log.tail.newest_commit
         is_returning = newest is not None and newest.stage == "return"
         return "job.run returns when the store has its last step" if is_returning else ""
+
+    def _describe_stall(self) -> str:
+        """Return why ranks are stopped at a switch or a hold, or "" if none is."""
+        if self._checkpoints.hold is None and self._checkpoints.switch is None:
+            return ""
+        if groups := self._takeovers.list_ready_groups():
+            rank, target = self._list_ranks(groups)[0], self._takeovers.by_group[groups[0]].target
+            others = f", and {len(groups) - 1} more groups move too" if groups[1:] else ""
+            return (
+                f"the ranks wait while the group of rank {rank} moves to {target.node_id}{others}"
+            )
+        return "the ranks wait until their checkpoint has enough copies"
 
     def _list_nodes(self, now: float) -> tuple[NodeStatus, ...]:
         owned: dict[str, list[int]] = defaultdict(list)
