@@ -36,9 +36,9 @@ trap 'is_interrupted=true; tideover stop' USR1
 trap 'is_interrupted=true' TERM # At a preemption the agents get SIGTERM too, and need the grace time.
 
 # An allocation cannot grow, so its other nodes would idle until the time limit.
-export USER_NOTIFY_COMMAND=${USER_NOTIFY_COMMAND:-${TIDEOVER_NOTIFY_COMMAND:-true}}
-export TIDEOVER_NOTIFY_COMMAND='sh -c "[ $TIDEOVER_EVENT != waiting ] ||
-    scancel --batch --signal USR1 $SLURM_JOB_ID; eval \"$USER_NOTIFY_COMMAND\""'
+# The words of the user's command follow as arguments, so no shell reads the event's message.
+yield_script='[ $TIDEOVER_EVENT != waiting ] || scancel --batch --signal USR1 $SLURM_JOB_ID; exec "$@"'
+export TIDEOVER_NOTIFY_COMMAND="sh -c '$yield_script' sh ${TIDEOVER_NOTIFY_COMMAND:-true}"
 
 # Each allocation has its own run id, so it resumes the job that the previous one stopped.
 srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none \

@@ -14,7 +14,7 @@ import pytest
 from tests.store.servers import create_error_response
 from tideover.errors import ConfigurationError, StoreError
 from tideover.store.base import RejectedRequestError
-from tideover.store.location import open_store
+from tideover.store.location import open_store, read_service_endpoint
 from tideover.store.s3_settings import SMALL_OBJECT_SIZE
 
 ROLE = "arn:aws:iam::000000000000:role/dummy"
@@ -215,3 +215,19 @@ def test_start_with_static_keys_does_not_import_botocore(open_bucket, mock_s3):
         "assert 'botocore' not in sys.modules"
     )
     subprocess.run([sys.executable, "-c", code], env=os.environ, check=True)
+
+
+def test_profile_gives_region_and_endpoint_beside_exported_keys(account, monkeypatch, tmp_path):
+    text = f"[default]\nregion = eu-north-1\nendpoint_url = {account.server.url}\n"
+    (tmp_path / "config").write_text(text)
+    monkeypatch.delenv("AWS_ENDPOINT_URL")
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "key-0")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "dummy-secret")
+    assert read_service_endpoint("s3://bucket") == account.server.url  # Before any request.
+
+    write_objects(open_store("s3://bucket", "job"))
+    scopes = {
+        re.search(r"/\d{8}/([^/]+)/s3/", request.headers["Authorization"])[1]
+        for request in account.server.requests
+    }
+    assert scopes == {"eu-north-1"}

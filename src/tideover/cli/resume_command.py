@@ -8,7 +8,7 @@ import sys
 from tideover.cli.configuration import list_option_variables
 from tideover.sandbox.environment import create_rank_environment
 
-# Stands for the text of each `--...-command`, which may hold any secret.
+# Stands for the text of `--pre`, `--post` and each `--...-command`, which may hold any secret.
 COMMAND_PLACEHOLDER = "COMMAND"
 VALUE_PLACEHOLDER = "VALUE"  # Likewise, for a credential that `-x` or `-env` sets.
 
@@ -28,7 +28,7 @@ def format_resume_command(program_word_count: int, run_id: str | None = None) ->
     kept = ["--run-id", _get_next_run_id(run_id)] if run_id else []
     for word in options:
         option = word.partition("=")[0]
-        is_command = re.fullmatch(r"--[a-z-]+-command", option)
+        is_command = re.fullmatch(r"--(pre|post|[a-z-]+-command)", option)
         if (is_command or option == "--run-id") and word == option:
             next(options, None)
         if is_command:
@@ -39,7 +39,7 @@ def format_resume_command(program_word_count: int, run_id: str | None = None) ->
     variables = [
         f"{key}={shlex.quote(value)} "
         for key, value in sorted(os.environ.items())
-        if key in option_variables and not key.endswith(("_COMMAND", "_EXPORT"))
+        if key in option_variables and not key.endswith(("_COMMAND", "_EXPORT", "_PRE", "_POST"))
     ]
     command = shlex.join(["tideover", name, *kept, *words[program_index:]])
     text = f"cd {shlex.quote(os.getcwd())} && {''.join(variables)}{command}"

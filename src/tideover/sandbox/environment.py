@@ -4,7 +4,7 @@ import re
 from collections.abc import Collection, Mapping
 
 _CREDENTIAL_NAME = re.compile(
-    r"(^|_)(TOKEN|SECRET|CREDENTIALS?|AUTH|COOKIE|WEBHOOK)(_|$)|PASSW(OR)?D|PASSPHRASE"
+    r"(^|_)(TOKEN|SECRET|CREDENTIALS?|AUTH|COOKIE|WEBHOOK|JWT)(_|$)|PASSW(OR)?D|PASSPHRASE"
     r"|(API|ACCESS|PRIVATE|LICEN[CS]E)_?KEY(_ID)?$|._PWD$"
     r"|^TIDEOVER_\w+_COMMAND$"  # The text of a command may hold any secret.
     # The other variables from which the store's clients take keys.

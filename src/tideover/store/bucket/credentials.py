@@ -1,6 +1,6 @@
 """The credentials, region and endpoint of a bucket.
 
-Importing botocore takes about 0.2 s, so static keys in the environment are read without it.
+Importing botocore takes about 0.2 s, so it is skipped for static keys and no profile file.
 """
 
 import functools
@@ -56,9 +56,10 @@ class Credentials:
         self.has_exported_session = bool(self._exported_keys and self._exported_keys.token)
         region = _read_variable("AWS_REGION", "AWS_DEFAULT_REGION")
         self.endpoint = read_endpoint()
-        if self._exported_keys is None:
+        if region is None and _needs_profile():
             with _translate_errors():
-                region = region or _create_session().get_config_variable("region")
+                region = _create_session().get_config_variable("region")
+        if self._exported_keys is None:
             # A node that starts waits for a credential service that is unreachable.
             with suppress(StoreError), refuse_rejected_requests():
                 self._get_provided_keys()
@@ -108,7 +109,7 @@ class Credentials:
 def read_endpoint() -> str | None:
     """Return the URL of the S3 service in the environment or the profile; None for Amazon S3."""
     endpoint = _read_variable("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT")
-    if endpoint or _read_exported_keys():
+    if endpoint or not _needs_profile():
         return endpoint
     from botocore.configprovider import ConfiguredEndpointProvider
 
@@ -117,6 +118,16 @@ def read_endpoint() -> str | None:
         configuration = session.full_config, session.get_scoped_config()
         configured: str | None = ConfiguredEndpointProvider(*configuration, "s3").provide()
     return configured
+
+
+def _needs_profile() -> bool:
+    """As in the AWS CLI, keys in the environment replace only the profile's keys."""
+    paths = (
+        os.environ.get("AWS_CONFIG_FILE", "~/.aws/config"),
+        os.environ.get("AWS_SHARED_CREDENTIALS_FILE", "~/.aws/credentials"),
+    )
+    has_file = any(os.path.isfile(os.path.expanduser(os.path.expandvars(path))) for path in paths)
+    return has_file or _read_exported_keys() is None
 
 
 def _call_provider(function: Callable[[], Any]) -> Any:
