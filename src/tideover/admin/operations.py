@@ -72,17 +72,27 @@ class Operation:
         tails, epoch = self._follow_log(), None
         status = self._client.read_status()
         required_step = status.step
+        seconds_at_risk = 0.0 if status.state == "starting" else status.seconds_at_risk
         while (tail := next(tails)).outcome is None:
-            request = SaveRequest(epoch, required_step, not status.has_declared_steps)
+            request = SaveRequest(
+                epoch, required_step, not status.has_declared_steps, seconds_at_risk
+            )
             progress = self._client.call_leader(tail, request, SaveProgress)
             self._note_answer(progress)
             if progress is None:
                 continue
             if progress.stored_step is not None:
+                if progress.is_mid_step:
+                    self._show_once(
+                        "the ranks cannot all reach the end of the step now, so the job can "
+                        "resume from this checkpoint, but `tideover export` cannot read it"
+                    )
                 return progress.stored_step
             epoch, required_step = progress.epoch, progress.required_step
             if progress.step < required_step:
                 self._show_once(f"waiting until the job has repeated the steps to {required_step}")
+            elif progress.is_repeating:
+                self._show_once("waiting until the job has repeated the work that a rollback undid")
         stored = tail.newest_store_commit
         is_complete = stored == tail.newest_commit and tail.outcome.state != "failed"
         if not (stored and is_complete) or tail.has_unsaved_steps or stored.step < required_step:

@@ -339,7 +339,10 @@ class Agent:
                 await self._context.network.reply(connection, self.get_status())
             case requests.SaveRequest():
                 progress = self._node.request_save(
-                    request.epoch, request.required_step, request.counts_collectives
+                    request.epoch,
+                    request.required_step,
+                    request.counts_collectives,
+                    request.seconds_at_risk,
                 )
                 self._idleness.note_activity(time.monotonic())
                 self._ticker.set_idle(False)

@@ -30,12 +30,14 @@ class SaveRequest(Request, frozen=True):
 
     `epoch` is None for a new request, and that of the answer for a repeated one.
     `required_step` is a step that the job is known to have reached. With `counts_collectives` it
-    lapses when the program declares its steps, which start at 0 again.
+    lapses when the program declares its steps, which start at 0 again. `seconds_at_risk` is
+    that of the job's status at the call, for a coordinator that follows the loss of all nodes.
     """
 
     epoch: Epoch | None
     required_step: int
     counts_collectives: bool = False
+    seconds_at_risk: float = 0.0
 
 
 class DrainRequest(Request, frozen=True):

@@ -10,11 +10,13 @@ from tideover.protocol.instructions import Output
 from tideover.protocol.messages import (
     Directive,
     LinkFailure,
+    LostWork,
     Measurements,
     NodeFault,
     NodeState,
     Plan,
     PlanHeader,
+    Progress,
     Report,
 )
 from tideover.protocol.parameters import Parameters
@@ -51,6 +53,9 @@ class AgentState:
         self._error: JobFailure | None = None
         self._fault: NodeFault | None = None
         self._interrupted_step = 0
+        self._lost_work = LostWork()
+        # By instance and checkpoint, the last sampled call count before the capture.
+        self._captured_calls: dict[str, dict[str, int]] = {}
         self._contingency_id: str | None = None
         self._stopped_run_index: int | None = None
 
@@ -65,6 +70,7 @@ class AgentState:
             case events.InstanceEvent() if event.instance_id in self._instances:
                 instance = self._instances[event.instance_id]
                 instance.handle(event)
+                self._update_captured_calls(event)
                 self._interrupted_step = max(self._interrupted_step, instance.interrupted_step)
             case events.EvidenceSaved():
                 self.evidence_ids.discard(event.instance_id)
@@ -98,6 +104,7 @@ class AgentState:
         """Accept a directive, with the plan that preceded it if there is a new one."""
         self.directive, self._ballot = directive, ballot
         self._interrupted_step = max(self._interrupted_step, directive.interrupted_step)
+        self._lost_work = max(self._lost_work, directive.lost_work, key=lambda item: item.epoch)
         if self._is_stop_requested or directive.stopped_run_index is not None:
             self._is_stop_requested, self._stopped_run_index = False, directive.run_index
         if plan is not None:
@@ -164,6 +171,7 @@ class AgentState:
             refused_keys=self.cache.list_refused_keys(),
             fault=self._fault,
             is_saving_evidence=bool(self.evidence_ids),
+            lost_work=self._lost_work,
         )
 
     def create_report(self, state: NodeState | None, now: float) -> Report:
@@ -178,7 +186,23 @@ class AgentState:
             seconds_to_deadline,
             uploading,
             seconds_at_risk=max(risks, default=0.0),
+            calls_at_risk=max(map(self._count_calls_at_risk, sample.progress), default=0),
         )
+
+    def _update_captured_calls(self, event: events.InstanceEvent) -> None:
+        if isinstance(event, events.LoadDone):
+            self._captured_calls.pop(event.instance_id, None)
+        elif isinstance(event, events.CaptureDone):
+            counts = self._captured_calls.get(event.instance_id, {})
+            counts = {key: counts[key] for key in counts if key in self.directive.retained_ids}
+            for sample in self._sample.progress:
+                if sample.instance_id == event.instance_id:
+                    counts[event.summary.checkpoint_id] = sample.call_count
+            self._captured_calls[event.instance_id] = counts
+
+    def _count_calls_at_risk(self, sample: Progress) -> int:
+        counts = self._captured_calls.get(sample.instance_id, {})
+        return max(0, sample.call_count - counts.get(self.directive.committed_id or "", 0))
 
     def _update_drain(self, event: events.DrainRequested) -> None:
         """The end of a recommendation does not withdraw the user's drain."""
@@ -190,6 +214,7 @@ class AgentState:
 
     def _remove_instance(self, instance_id: str) -> None:
         instance = self._instances.pop(instance_id)
+        self._captured_calls.pop(instance_id, None)
         for sample in self._sample.progress:
             if sample.instance_id == instance_id and instance.report.phase == "running":
                 instance.note_interruption(sample.step)

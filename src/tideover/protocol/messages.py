@@ -190,6 +190,23 @@ class Contingency(Value, frozen=True):
     fetches: tuple[FetchOrder, ...]
 
 
+class LostWork(Value, frozen=True):
+    """What rollbacks have undone and no commit includes yet. The highest `epoch` is current.
+
+    Attributes:
+        seconds: The ranks' running time; 0 if nothing is outstanding.
+        call_count: The communication calls of the group that has made the most.
+        lapsed_step: An interrupted step that the program has not reached again, and need not.
+        repeated_at: The epoch of the first checkpoint that includes the last lost work.
+    """
+
+    epoch: Epoch = NO_EPOCH
+    seconds: float = 0.0
+    call_count: int = 0
+    lapsed_step: int = 0
+    repeated_at: Epoch = NO_EPOCH
+
+
 BackgroundWork = Literal["checkpoint", "flush", "transfer"]
 """A "transfer" is a takeover's, or replaces a lost copy."""
 
@@ -240,6 +257,7 @@ class Directive(Message, frozen=True):
     failure: tuple[int, JobFailure] | None = None
     run_index: int | None = None
     is_publication_paused: bool = False
+    lost_work: LostWork = LostWork()
 
 
 class Failure(Value, frozen=True):
@@ -443,6 +461,7 @@ class NodeState(Value, frozen=True):
         refusals: Each lasts until the node holds its bundle, or the checkpoint is retired.
         refused_keys: The bundles of `refusals`, and of those that no retry has confirmed yet.
         is_saving_evidence: The files of a failed job's instance are being uploaded.
+        lost_work: The newest of all directives', for the next coordinator.
     """
 
     plan: PlanHeader = PlanHeader()
@@ -465,12 +484,14 @@ class NodeState(Value, frozen=True):
     refused_keys: tuple[BundleKey, ...] = ()
     fault: NodeFault | None = None
     is_saving_evidence: bool = False
+    lost_work: LostWork = LostWork()
 
 
 class Report(Message, frozen=True):
     """An agent's state and heartbeat. `state` is None if it has not changed.
 
     `uploading` is a sample, from which a new coordinator learns which uploads to keep.
+    `calls_at_risk` are the communication calls that a group has started since the newest commit.
     """
 
     state: NodeState | None
@@ -479,6 +500,7 @@ class Report(Message, frozen=True):
     seconds_to_deadline: float | None
     uploading: tuple[BundleKey, ...] = ()
     seconds_at_risk: float = 0.0
+    calls_at_risk: int = 0
 
 
 class Hello(Message, frozen=True):

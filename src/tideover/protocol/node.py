@@ -62,12 +62,18 @@ class Node:
         return self.coordinator.get_status(now) if self.coordinator else None
 
     def request_save(
-        self, epoch: Epoch | None, required_step: int, counts_collectives: bool = False
+        self,
+        epoch: Epoch | None,
+        required_step: int,
+        counts_collectives: bool = False,
+        seconds_at_risk: float = 0.0,
     ) -> SaveProgress | None:
         """Start or continue a request for a checkpoint in the store, if this node coordinates."""
         if self.coordinator is None:
             return None
-        return self.coordinator.request_save(epoch, required_step, counts_collectives)
+        return self.coordinator.request_save(
+            epoch, required_step, counts_collectives, seconds_at_risk
+        )
 
     def get_poll_time(self) -> float | None:
         """Return when `poll` is due without a further event, if that is before the next sample."""

@@ -138,6 +138,11 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True):
         """Of two unrevoked commits, the one with the higher value is the newer."""
         return self.cut_number, self.step, parse_epoch(self.checkpoint_id)
 
+    @property
+    def is_mid_step(self) -> bool:
+        """Whether it is inside a step of `job.run`, where only a resume can use it."""
+        return self.stage == "steps" and not (self.is_boundary or self.is_final)
+
 
 class KeepPolicy(msgspec.Struct, frozen=True):
     """How many store checkpoints a job keeps, and the least running time between earlier ones."""
@@ -340,7 +345,7 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     def _select_earlier(self, retired: list[Commit], keep: KeepPolicy) -> tuple[EarlierCommit, ...]:
         earlier, seconds = self.earlier, self.observed_seconds
-        for item in reversed(retired):
+        for item in (item for item in reversed(retired) if not item.is_mid_step):
             if not earlier or seconds - earlier[0].observed_seconds >= keep.interval_seconds:
                 entry = EarlierCommit(item.checkpoint_id, item.step, self.index, seconds)
                 earlier = (entry, *earlier)

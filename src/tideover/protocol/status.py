@@ -111,9 +111,13 @@ class SaveProgress(msgspec.Struct, frozen=True):
         stored_step: The checkpoint's step, or None while it is not in the store.
         required_step: The lowest step that fulfils the request.
         step: The job's current step. It is lower after a rollback.
+        is_repeating: The ranks have yet to repeat work that a rollback has undone.
+        is_mid_step: The stored checkpoint is inside a step of `job.run`, so it has no `state`.
     """
 
     epoch: Epoch
     stored_step: int | None
     required_step: int
     step: int
+    is_repeating: bool = False
+    is_mid_step: bool = False

@@ -37,6 +37,7 @@ from tideover.protocol.coordinator.hosts import Hosts
 from tideover.protocol.coordinator.inventory import Inventory
 from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.loss_bound import LossBound
+from tideover.protocol.coordinator.lost_work import LostWorkTracker
 from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.coordinator.node_faults import NodeFaults
 from tideover.protocol.coordinator.pacing import RoundPacer
@@ -135,9 +136,10 @@ class Coordinator:
         self._restore_point = restore_point = RestorePoint(
             environment, log, inventory, reader, are_holders_gone=are_holders_gone
         )
+        self._lost_work = lost_work = LostWorkTracker(environment, members, log, rank_map)
         self._recovery = recovery = Recovery(
             environment, members, log, rank_map, hosts, checkpoints, takeovers, restore_point,
-            termination,
+            termination, lost_work,
         )  # fmt: skip
         self._loss_bound = loss_bound = LossBound(
             environment, members, log, redundancy, rank_map, checkpoints
@@ -151,8 +153,9 @@ class Coordinator:
         self._node_faults = NodeFaults(
             environment, members, log, rank_map, hosts, room, self._failures, termination
         )
+        self._capacity = capacity = CapacityWait(environment, recovery, takeovers)
         self._save_requests = requests = SaveRequests(
-            environment, log, rank_map, checkpoints, recovery
+            environment, log, rank_map, checkpoints, recovery, capacity
         )
         self._evacuation = Evacuation(environment, members, log, inventory, costs, checkpoints)
         progress = CutProgress(
@@ -162,7 +165,6 @@ class Coordinator:
             environment, log, costs, rank_map, checkpoints, takeovers, requests, termination, flush,
             self._evacuation, loss_bound, progress,
         )  # fmt: skip
-        self._capacity = capacity = CapacityWait(environment, recovery, takeovers)
         self._retention = retention = Retention(environment, log, inventory, rank_map, checkpoints)
 
         # What it orders and shows.
@@ -223,12 +225,16 @@ class Coordinator:
         return self._status.create_status(now)
 
     def request_save(
-        self, epoch: Epoch | None, required_step: int, counts_collectives: bool = False
+        self,
+        epoch: Epoch | None,
+        required_step: int,
+        counts_collectives: bool = False,
+        seconds_at_risk: float = 0.0,
     ) -> SaveProgress:
         """Start or continue a request for a fresh checkpoint in the store."""
-        has_adopted = self._adoption.is_finished
+        self._lost_work.note_step(required_step, counts_collectives=counts_collectives)
         return self._save_requests.add_request(
-            epoch, required_step, counts_collectives=counts_collectives, has_adopted=has_adopted
+            epoch, seconds_at_risk, has_adopted=self._adoption.is_finished
         )
 
     def add_member(self, connection_id: str, hello: Hello, now: float) -> None:
@@ -257,7 +263,7 @@ class Coordinator:
                 )
                 if report.state is None:
                     return
-                for part in (self._inventory, self._recovery, self._termination):
+                for part in (self._inventory, self._lost_work, self._termination):
                     part.note_node_state(report.state)
             case events.Received(message=LinkFailure() as failure):
                 if event.connection_id in members and self._adoption.is_finished:
@@ -400,6 +406,7 @@ class Coordinator:
         output_commit = self._finish.find_publishable_output()
         checkpoints.collect_captures()
         self._loss_bound.update_pauses()
+        self._lost_work.update_progress()
         if output_commit is None:
             termination.withdraw_finish()
         elif self._map.header.state != "waiting":
@@ -486,7 +493,7 @@ class Coordinator:
         if outcome.state == "failed" and any(map(_may_save_evidence, self._members.ordered)):
             return
         is_flushed = self._finish.is_flush_skipped() or not self._flush.is_behind()
-        if not (self._restore_point.is_settled() and is_flushed):
+        if not (self._restore_point.is_settled(is_awaited=True) and is_flushed):
             return
         if outcome.state == "finished" and self._finish.lacks_final_state():
             message = "the store's copy of the final state is corrupt; a resume computes it again"

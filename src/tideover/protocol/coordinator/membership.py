@@ -57,6 +57,7 @@ class Member:
     measurements: Measurements = field(default_factory=Measurements)
     uploading: tuple[BundleKey, ...] = ()
     seconds_at_risk: float = 0.0
+    calls_at_risk: int = 0
     departure: Departure | None = None
     is_closed: bool = False
     is_refused: bool = False
@@ -152,6 +153,7 @@ class Members:
         member.heard_at, member.uploading, member.is_suspected = now, report.uploading, False
         member.progress = {progress.instance_id: progress for progress in report.progress}
         member.measurements, member.seconds_at_risk = report.measurements, report.seconds_at_risk
+        member.calls_at_risk = report.calls_at_risk
         if report.state is not None:
             self._set_state(member, report.state)
 

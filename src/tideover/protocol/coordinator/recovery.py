@@ -12,13 +12,14 @@ from tideover.protocol.coordinator.checkpoint import Checkpoints
 from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.coordinator.hosts import Hosts
 from tideover.protocol.coordinator.log import Log
+from tideover.protocol.coordinator.lost_work import LostWorkTracker
 from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.restore_point import RestorePoint
 from tideover.protocol.coordinator.takeovers import Takeovers
 from tideover.protocol.coordinator.termination import Termination
 from tideover.protocol.identifiers import parse_epoch
-from tideover.protocol.messages import NodeState, PlanHeader, Route
+from tideover.protocol.messages import PlanHeader, Route
 from tideover.protocol.records import Outcome
 
 
@@ -28,7 +29,6 @@ class Recovery:
 
     Attributes:
         waiting_since: Since when a group has had no node.
-        interrupted_step: The highest step at which a rollback interrupted a rank.
     """
 
     _environment: Environment
@@ -40,8 +40,9 @@ class Recovery:
     _takeovers: Takeovers
     _restore_point: RestorePoint
     _termination: Termination
+    lost_work: LostWorkTracker
     waiting_since: float | None = None
-    interrupted_step: int = 0
+    _have_ranks_ended: bool = False
     _kind: Literal["start", "rollback", "relaunch"] = "start"
     _paused_at_id: str | None = None
     _departed_ids: dict[int, str] = field(default_factory=dict)
@@ -57,10 +58,6 @@ class Recovery:
         """Whether the exit of all ranks is committed, so that only the output remains."""
         newest = self._log.tail.newest_commit
         return self._map.header.state == "running" and newest is not None and newest.is_final
-
-    def note_node_state(self, state: NodeState) -> None:
-        """Apply a member's report."""
-        self.interrupted_step = max(self.interrupted_step, state.interrupted_step)
 
     def export_pause(self) -> tuple[str | None, dict[int, str]]:
         """Return the fields of a `Delegation` that describe the running recovery."""
@@ -98,6 +95,8 @@ class Recovery:
             paused_at_id = hold.checkpoint_id if hold else self._paused_at_id
             self.roll_back("the coordinator changed and not every group reports the same plan")
             self._paused_at_id = paused_at_id or self._find_common_hold()
+            if header.state == "restoring":
+                self.lost_work.note_rollback(self._paused_at_id)
             if self._paused_at_id is None:
                 self._log.count_sudden_loss()
 
@@ -149,9 +148,11 @@ class Recovery:
 
     def end_ranks(self) -> None:
         """The outcome is decided. The steps so far count as undone until a commit has them."""
-        self._note_interrupted_step()
+        if not self._have_ranks_ended:
+            self._have_ranks_ended = self._termination.outcome != Outcome("finished")
+            self._note_interrupted_step()
         if hold := self._checkpoints.get_captured_hold():
-            self.interrupted_step = max(self.interrupted_step, hold.summaries[0].step)
+            self.lost_work.note_step(hold.summaries[0].step)
         self._checkpoints.release_ranks()
         self._takeovers.cancel_all()
 
@@ -164,7 +165,9 @@ class Recovery:
                 self.remove_node(owner, "its notice is about to end")
         if self._map.header.state == "running":
             return
-        is_settled = self._checkpoints.attempt is None and self._restore_point.is_settled()
+        is_settled = self._checkpoints.attempt is None and self._restore_point.is_settled(
+            is_awaited=self._can_run_after_revocation()
+        )
         commit = self._log.tail.newest_commit
         if is_settled and commit is None and self._environment.parameters.has_origin:
             message = (
@@ -214,7 +217,17 @@ class Recovery:
 
     def _note_interrupted_step(self) -> None:
         """Ranks that end without a load never report the step that they had reached."""
-        self.interrupted_step = max(self.interrupted_step, self._map.get_lowest_step())
+        self.lost_work.note_step(self._map.get_lowest_step())
+        if self._map.header.state == "running":
+            hold = self._checkpoints.get_captured_hold()
+            self.lost_work.note_rollback(hold.checkpoint_id if hold else self._find_common_hold())
+
+    def _can_run_after_revocation(self) -> bool:
+        """Every group must have a node. A start from step 0 packs no group onto a second one."""
+        routes, tail = self._map.plan.routes, self._log.tail
+        has_fallback = len(tail.commits) > 1 or tail.flush is not None
+        has_all_nodes = len(self._members.list_safe()) >= len(routes)
+        return all(routes) and (has_fallback or has_all_nodes)
 
     def _can_continue(self, header: PlanHeader, current_group_count: int) -> bool:
         """An instance that has yet to enter the generation must still be at its position.
@@ -348,4 +361,5 @@ class Recovery:
         output.append(history.RecoveryFinished(kind="pause" if is_pause else self._kind, step=step))
         self._kind, self._paused_at_id, self.waiting_since = "rollback", None, None
         self._checkpoints.restart_interval(self._environment.now)
+        self.lost_work.note_resume(position)
         self._map.apply_change("resume", position=position)

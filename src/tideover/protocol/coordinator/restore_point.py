@@ -29,8 +29,13 @@ class RestorePoint:
         # Since when each bundle is missing: by the clock, and in time spent watching heartbeats.
         self._missing_since: dict[BundleKey, tuple[float, float]] = {}
 
-    def is_settled(self) -> bool:
-        """Return whether the log's newest commit, or the absence of any, may be acted on."""
+    def is_settled(self, *, is_awaited: bool) -> bool:
+        """Return whether the log's newest commit, or the absence of any, may be acted on.
+
+        Args:
+            is_awaited: Nothing else keeps the job from running or ending. The timeout for the
+                holders of a missing bundle runs only then, since they may return until then.
+        """
         pending, commit = self._log.pending, self._log.tail.newest_commit
         if pending is not None and _get_id(pending.newest_commit) != _get_id(commit):
             return False
@@ -47,7 +52,10 @@ class RestorePoint:
             # From now on, nodes of this run hold copies of it.
             self._abandoned_ids.discard(commit.checkpoint_id)
             return True
-        if pending is None and (is_unusable or self._is_lost(commit, missing_groups)):
+        if not (is_awaited or is_unusable or commit.checkpoint_id in self._abandoned_ids):
+            self._missing_since.clear()
+            self._reader.request_scan()
+        elif pending is None and (is_unusable or self._is_lost(commit, missing_groups)):
             self._revoke(commit, missing_groups)
         return False
 

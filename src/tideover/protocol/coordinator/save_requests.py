@@ -1,7 +1,8 @@
 """The user's requests for a fresh checkpoint in the store."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
+from tideover.protocol.coordinator.capacity import CapacityWait
 from tideover.protocol.coordinator.checkpoint import Checkpoints
 from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.coordinator.log import Log
@@ -11,13 +12,17 @@ from tideover.protocol.identifiers import NO_EPOCH, Epoch, parse_epoch
 from tideover.protocol.records import Commit
 from tideover.protocol.status import SaveProgress
 
+# A request accepts a checkpoint inside a step after this many cuts whose ranks reached no boundary.
+MAX_BOUNDARY_MISS_COUNT = 3
+
 
 @dataclass(eq=False)
 class SaveRequests:
     """A request is an epoch, which its client repeats to every coordinator until it is fulfilled.
 
     A commit is fresh if its cut began after that epoch, or if no rank has work beyond it. It must
-    also include the steps that a rollback has undone.
+    also include the work that a rollback has undone. Under `job.run` it must be at a step boundary,
+    unless the ranks cannot reach one.
     """
 
     _environment: Environment
@@ -25,46 +30,62 @@ class SaveRequests:
     _map: RankMap
     _checkpoints: Checkpoints
     _recovery: Recovery
+    _capacity: CapacityWait
     _epoch: Epoch | None = None
-    _requested_step: int = 0
-    _requested_collective_count: int = 0
+    _known_epochs: set[Epoch] = field(default_factory=set)
+    _missed_ids: set[str] = field(default_factory=set)  # Fresh commits that no boundary followed.
+    _waived_epoch: Epoch = NO_EPOCH  # Requests up to this one need no boundary.
     _has_discarded_steps: bool = False
 
     def add_request(
-        self,
-        epoch: Epoch | None,
-        required_step: int,
-        *,
-        counts_collectives: bool,
-        has_adopted: bool,
+        self, epoch: Epoch | None, seconds_at_risk: float, *, has_adopted: bool
     ) -> SaveProgress:
         """Start a request if `epoch` is None, or continue it. Return its progress."""
-        epoch = epoch or self._environment.create_epoch()
-        if counts_collectives:
-            self._requested_collective_count = max(self._requested_collective_count, required_step)
-        else:
-            self._requested_step = max(self._requested_step, required_step)
-        stored, stored_step = self._log.tail.newest_store_commit, None
-        if has_adopted and stored is not None and self._is_fresh(stored, epoch):
-            stored_step = stored.step
-        else:
+        epoch, lost_work = epoch or self._environment.create_epoch(), self._recovery.lost_work
+        if has_adopted and epoch not in self._known_epochs:
+            self._known_epochs.add(epoch)
+            header = self._map.header
+            if (
+                header.state in ("waiting", "launching")
+                or parse_epoch(header.launch_id or "") > epoch
+            ):
+                lost_work.add_loss(seconds_at_risk)  # No rank that ran at the call is left.
+        stored = self._find_stored_commit(epoch) if has_adopted else None
+        if stored is None:
             self._epoch = max(self._epoch or NO_EPOCH, epoch)
-        return SaveProgress(epoch, stored_step, self._required_step, self._map.get_job_step())
+        return SaveProgress(
+            epoch,
+            stored.step if stored else None,
+            lost_work.required_step,
+            self._map.get_job_step(),
+            is_repeating=not lost_work.is_repeated(),
+            is_mid_step=stored is not None and stored.is_mid_step,
+        )
 
     def needs_checkpoint(self) -> bool:
         """Return whether a request waits for a commit, and a cut would fulfil it."""
-        return (
-            self._epoch is not None
-            and not self._is_fresh(self._log.tail.newest_commit, self._epoch)
-            and self._map.get_job_step() >= self._required_step
-        )
+        epoch, newest = self._epoch, self._log.tail.newest_commit
+        if epoch is None or self._is_acceptable(newest, epoch):
+            return False
+        flush = self._log.flush
+        if flush is not None and self._is_acceptable(flush, epoch):
+            return False
+        if newest is None or not self._is_fresh(newest, epoch):
+            return self._recovery.lost_work.is_repeated()
+        if self._checkpoints.standing_cut is not None:
+            return False
+        self._missed_ids.add(newest.checkpoint_id)
+        if len(self._missed_ids) >= MAX_BOUNDARY_MISS_COUNT:
+            self._waived_epoch = epoch
+        return epoch > self._waived_epoch
 
     def needs_flush(self) -> bool:
         """Return whether a request waits for the newest commit's flush. Forget a fulfilled one."""
-        tail = self._log.tail
-        if self._epoch and self._is_fresh(tail.newest_store_commit, self._epoch):
+        if self._epoch and self._find_stored_commit(self._epoch):
             self._epoch = None
-        return self._epoch is not None and self._is_fresh(tail.newest_commit, self._epoch)
+            self._missed_ids.clear()
+        newest = self._log.tail.newest_commit
+        return self._epoch is not None and self._is_acceptable(newest, self._epoch)
 
     def note_stop_without_hold(self) -> None:
         """The ranks end in a recovery, perhaps before they have reported their interrupted step."""
@@ -77,15 +98,19 @@ class SaveRequests:
         commit = self._log.tail.newest_commit
         if commit is None or commit.is_final:
             return commit is None
-        return self._has_discarded_steps or commit.step < self._recovery.interrupted_step
+        return self._has_discarded_steps or self._recovery.lost_work.is_outstanding
 
-    @property
-    def _required_step(self) -> int:
-        collective_count = 0 if self._map.get_stage() else self._requested_collective_count
-        return max(collective_count, self._requested_step, self._recovery.interrupted_step)
+    def _find_stored_commit(self, epoch: Epoch) -> Commit | None:
+        commits = (self._log.tail.newest_boundary_commit, self._log.tail.newest_store_commit)
+        return next((item for item in commits if self._is_acceptable(item, epoch)), None)
 
-    def _is_fresh(self, commit: Commit | None, epoch: Epoch) -> bool:
-        if commit is None or (commit.step < self._required_step and not commit.is_final):
+    def _is_acceptable(self, commit: Commit | None, epoch: Epoch) -> bool:
+        if commit is None or not self._is_fresh(commit, epoch):
+            return False
+        return not commit.is_mid_step or epoch <= self._waived_epoch or self._capacity.is_waiting
+
+    def _is_fresh(self, commit: Commit, epoch: Epoch) -> bool:
+        if not self._recovery.lost_work.is_included(commit):
             return False
         if commit.is_final or parse_epoch(commit.checkpoint_id) > epoch:
             return True

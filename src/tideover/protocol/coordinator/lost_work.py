@@ -1,0 +1,194 @@
+"""Tracks the work that rollbacks have undone, until the ranks have repeated it.
+
+The steps of `job.run` measure it exactly. Collectives leave the work between two of them
+unmeasured, and a nondeterministic program may never reach the interrupted step again. Running time
+and communication calls then measure it. See journal/bugs/bug-core-101-lost-work.md.
+"""
+
+from dataclasses import dataclass, field
+
+from tideover.protocol.coordinator.environment import Environment
+from tideover.protocol.coordinator.log import Log
+from tideover.protocol.coordinator.membership import Members
+from tideover.protocol.coordinator.plan import RankMap
+from tideover.protocol.identifiers import NO_EPOCH, Epoch, parse_epoch
+from tideover.protocol.messages import LostWork, NodeState, Progress
+from tideover.protocol.records import Commit
+from tideover.protocol.steps import Stage
+
+# The multiples of the lost running time for which the ranks run again: at least, and at most while
+# their steps or calls still rise towards the interrupted values.
+MIN_REPEAT_FACTOR = 2
+MAX_REPEAT_FACTOR = 16
+
+
+@dataclass(eq=False)
+class LostWorkTracker:
+    """Every node repeats `state`. A new coordinator starts to time its repetition from 0.
+
+    Attributes:
+        interrupted_step: The highest step at which a rollback interrupted a rank.
+    """
+
+    _environment: Environment
+    _members: Members
+    _log: Log
+    _map: RankMap
+    state: LostWork = field(default_factory=LostWork)
+    interrupted_step: int = 0
+    _requested_collective_count: int = 0
+    # What the running recovery loses, unless it restores the hold at which the ranks had stopped.
+    _held_loss: tuple[str, LostWork] | None = None
+    _revoked_ids: set[str] = field(default_factory=set)
+    _repeat_seconds: float = 0.0
+    _repeat_call_count: int = 0
+    _advanced_seconds: float = 0.0  # `_repeat_seconds` at the last rise of the steps or the calls.
+    _repeated_at: Epoch | None = None
+    _job_step: int = 0
+    _updated_at: float | None = None
+
+    def __post_init__(self) -> None:
+        self._revoked_ids = {commit.checkpoint_id for commit in self._log.tail.revoked}
+
+    @property
+    def required_step(self) -> int:
+        """The step that the job must reach again, or 0."""
+        step = self._get_highest_step()
+        return step if step > self.state.lapsed_step and self._repeated_at is None else 0
+
+    @property
+    def is_outstanding(self) -> bool:
+        """Whether the newest commit lacks lost work."""
+        newest = self._log.tail.newest_commit
+        return newest is None or not self.is_included(newest)
+
+    def is_included(self, commit: Commit) -> bool:
+        """Return whether `commit` has all the lost work."""
+        if commit.is_final:
+            return True
+        if self._repeated_at is not None and parse_epoch(commit.checkpoint_id) > self._repeated_at:
+            return True
+        return parse_epoch(commit.checkpoint_id) >= self.state.repeated_at and self._is_beyond(
+            commit.step, commit.checkpoint_id, is_declared=commit.stage == "steps"
+        )
+
+    def is_repeated(self) -> bool:
+        """Return whether a cut that starts now has all the lost work."""
+        is_declared = self._map.get_stage() == Stage.STEPS
+        return self._repeated_at is not None or self._is_beyond(
+            self._map.get_job_step(), None, is_declared=is_declared
+        )
+
+    def note_node_state(self, state: NodeState) -> None:
+        """Apply a member's report."""
+        self.note_step(state.interrupted_step)
+        if state.lost_work.epoch > self.state.epoch:
+            self.state = state.lost_work
+
+    def note_step(self, step: int, *, counts_collectives: bool = False) -> None:
+        """The job has reached `step`. A count of collectives lapses when steps are declared."""
+        if counts_collectives:
+            self._requested_collective_count = max(self._requested_collective_count, step)
+        else:
+            self.interrupted_step = max(self.interrupted_step, step)
+
+    def note_rollback(self, hold_id: str | None) -> None:
+        """The ranks lose their state. With `hold_id`, all of them had captured that hold."""
+        hosts = [member for member in self._members.by_node.values() if member.instances]
+        seconds = max((member.seconds_at_risk for member in hosts), default=0.0)
+        call_count = max((member.calls_at_risk for member in hosts), default=0)
+        if hold_id is None:
+            self.add_loss(seconds, call_count)
+        else:
+            self._held_loss = hold_id, LostWork(seconds=seconds, call_count=call_count)
+
+    def note_resume(self, position: str | None) -> None:
+        """The ranks continue from the checkpoint `position`."""
+        if self._held_loss is not None:
+            (hold_id, loss), self._held_loss = self._held_loss, None
+            if hold_id != position:
+                self.add_loss(loss.seconds, loss.call_count)
+        self._restart_repeat()
+
+    def add_loss(self, seconds: float, call_count: int = 0) -> None:
+        """The newest commit lacks `seconds` of running time, and `call_count` calls of a group."""
+        state = self.state
+        if seconds > state.seconds or call_count > state.call_count:
+            self._set_loss(max(seconds, state.seconds), max(call_count, state.call_count))
+            self._restart_repeat()
+
+    def update_progress(self) -> None:
+        """Apply the log and the samples. Call this once in each round."""
+        self._add_revocations()
+        now, updated_at = self._environment.now, self._updated_at
+        self._updated_at, newest = now, self._log.tail.newest_commit
+        if not self.state.seconds or self._map.header.state != "running":
+            return
+        if newest is not None and self.is_included(newest):
+            step = self._get_highest_step()
+            lapsed_step = step if newest.step < step else self.state.lapsed_step
+            repeated_at = parse_epoch(newest.checkpoint_id)
+            epoch = self._environment.create_epoch()
+            self.state = LostWork(epoch, lapsed_step=lapsed_step, repeated_at=repeated_at)
+            self._restart_repeat()
+        elif self._repeated_at is None and (samples := self._list_running_samples()):
+            timeout = self._environment.parameters.failure_timeout_seconds
+            seconds = 0.0 if updated_at is None else min(now - updated_at, timeout)
+            self._repeat_seconds += seconds / 2 if self._map.is_packed else seconds
+            if self._has_repeat_ended(max(sample.call_count for sample in samples)):
+                self._repeated_at = self._environment.create_epoch()
+
+    def _get_highest_step(self) -> int:
+        collective_count = 0 if self._map.get_stage() else self._requested_collective_count
+        return max(collective_count, self.interrupted_step)
+
+    def _is_beyond(self, step: int, checkpoint_id: str | None, *, is_declared: bool) -> bool:
+        highest_step, held_loss = self._get_highest_step(), self._held_loss
+        has_lost_hold = held_loss is not None and held_loss[0] != checkpoint_id
+        if (self.state.seconds or has_lost_hold) and not is_declared:
+            return step > highest_step
+        return step >= highest_step or highest_step <= self.state.lapsed_step
+
+    def _add_revocations(self) -> None:
+        """The log has no running time, but the time between two records bounds it."""
+        tail = self._log.tail
+        for commit in tail.revoked:
+            if commit.checkpoint_id not in self._revoked_ids:
+                self._revoked_ids.add(commit.checkpoint_id)
+                fallback = tail.newest_commit
+                seconds = commit.observed_seconds - (fallback.observed_seconds if fallback else 0.0)
+                held_seconds = self._held_loss[1].seconds if self._held_loss else 0.0
+                self.note_step(commit.step, counts_collectives=commit.stage == "collectives")
+                self._set_loss(self.state.seconds + held_seconds + seconds, self.state.call_count)
+                self._restart_repeat()
+
+    def _set_loss(self, seconds: float, call_count: int) -> None:
+        epoch = self._environment.create_epoch()
+        self.state = LostWork(epoch, seconds, call_count, self.state.lapsed_step, NO_EPOCH)
+
+    def _restart_repeat(self) -> None:
+        self._repeat_seconds = self._advanced_seconds = 0.0
+        self._repeat_call_count, self._repeated_at = 0, None
+
+    def _list_running_samples(self) -> list[Progress]:
+        """Return the samples if the ranks run, and no step of `job.run` remains to be reached."""
+        samples, stage = list(filter(None, self._map.list_samples())), self._map.get_stage()
+        is_measured = stage == Stage.STEPS or (stage == Stage.SETUP and self.interrupted_step > 0)
+        if is_measured or len(samples) < len(self._map.plan.routes) or self._map.is_blocked():
+            return []
+        is_stopped = any(item.is_stopped or item.is_awaited for item in samples)
+        is_waiting = all(item.is_at_limit for item in samples)
+        return [] if is_stopped or is_waiting else samples
+
+    def _has_repeat_ended(self, call_count: int) -> bool:
+        state, step = self.state, self._map.get_job_step()
+        lacks_steps, lacks_calls = step < self.required_step, call_count < state.call_count
+        if (lacks_steps and step != self._job_step) or (
+            lacks_calls and call_count != self._repeat_call_count
+        ):
+            self._advanced_seconds = self._repeat_seconds
+        self._job_step, self._repeat_call_count = step, call_count
+        is_advancing = self._repeat_seconds - self._advanced_seconds < state.seconds
+        is_behind = (lacks_steps or lacks_calls) and is_advancing
+        factor = MAX_REPEAT_FACTOR if is_behind else MIN_REPEAT_FACTOR
+        return self._repeat_seconds >= factor * state.seconds

@@ -1,0 +1,33 @@
+"""A commit is revoked only when that lets the job run."""
+
+import pytest
+
+from tests.simulation.run import check_world, select_entries
+from tests.simulation.scenarios import Scenario
+from tests.simulation.world import World
+from tideover.protocol import history
+
+
+@pytest.mark.parametrize("outage_seconds", [15, 30, 55])
+@pytest.mark.parametrize("kind", ["pause", "partition"])
+@pytest.mark.parametrize("seed", range(3))
+def test_commit_survives_an_outage_of_all_nodes_but_the_coordinator(seed, kind, outage_seconds):
+    """CORE-107."""
+    settings = {"store_interval_seconds": 1000.0}
+    scenario = Scenario(seed=seed, group_count=4, spare_count=0, step_count=60, settings=settings)
+    world = World(scenario)
+    while world.now < 10:
+        world.run_next()
+    hosts = [host for host in world.get_live_hosts() if not host.machine.coordinator]
+    injector = world._injector
+    injector.quiet_time = world.now + outage_seconds
+    if kind == "pause":
+        injector._inject_pause(hosts, outage_seconds)
+    else:
+        injector._inject_store_partition(hosts, outage_seconds)
+        for host in hosts:
+            injector._inject_isolation([host], outage_seconds)
+    world.run()
+    assert select_entries(world, history.RecoveryStarted)
+    assert "revoke" not in {record.kind for record in world.store.records}
+    assert not any(verdict.violations for verdict in check_world(world))
