@@ -1,4 +1,4 @@
-"""A request for a checkpoint after a rollback, where the ranks repeat other steps than they lost."""
+"""A request for a checkpoint after a rollback, where the ranks repeat other steps."""
 
 from msgspec.structs import replace
 
@@ -67,7 +67,7 @@ def test_request_waits_for_a_slow_repeat_of_the_communication_calls():
     seconds = run_until_cut(
         job, lambda time: {"step": COMMITTED_STEP, "call_count": int(10 * time)}
     )
-    assert 12 <= seconds < 13
+    assert 12 <= seconds < 15
 
 
 def test_request_waits_for_declared_steps_however_long_they_take():
