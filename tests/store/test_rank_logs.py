@@ -1,3 +1,4 @@
+import itertools
 import time
 import types
 
@@ -208,3 +209,13 @@ def test_failed_merge_loses_and_repeats_no_record(
     monkeypatch.setattr(log_store, "put", fail_merge)
     write_lines(range(200))
     assert read_steps(RankLogReader(log_store, "id")) == list(range(200))
+
+
+def test_every_damaged_bit_of_a_batch_is_reported(log_store):
+    write_batch(log_store, OutputLines(1, 0, 0, 0, [b"1.25\n"]))
+    (key,) = log_store.list_keys("rank-logs")
+    data = log_store.get(key)
+    for index, bit in itertools.product(range(len(data)), range(8)):
+        log_store.put(key, data[:index] + bytes([data[index] ^ 1 << bit]) + data[index + 1 :])
+        with pytest.raises(CorruptDataError, match="not a valid log batch"):
+            read_lines(log_store)

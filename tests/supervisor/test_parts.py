@@ -24,12 +24,13 @@ def test_lines_depend_neither_on_the_reads_nor_on_restores(texts):
             lines += splitter.add_text(text)
             position = splitter.get_position()
     assert (lines, position) == (expected_lines, whole.get_position())
+    assert b"".join([*lines, *whole.end_text()]) == b"".join(texts)
 
 
 def test_only_a_long_line_ends_at_a_carriage_return():
     splitter = streams.LineSplitter(streams.LinePosition())
     long_text = b"x" * streams.MAX_PROGRESS_BYTES
-    assert splitter.add_text(b"a\rb\n" + long_text + b"\rc") == [b"a\rb", long_text]
+    assert splitter.add_text(b"a\rb\n" + long_text + b"\rc") == [b"a\rb\n", long_text + b"\r"]
     assert splitter.get_position() == streams.LinePosition(2, b"c")
 
 

@@ -25,20 +25,20 @@ def test_only_the_rank_that_prints_often_is_paused():
     assert written_count > MAX_IMMEDIATE_READ_COUNT - 1
     os.write(descriptors[1], b"other\n")
     pacer.read_available()
-    assert events[-1].lines == [b"other"]
+    assert events[-1].lines == [b"other\n"]
     time.sleep(max(0, pacer.due_time - time.monotonic()))
     pacer.update()
     pacer.read_available()
-    assert (events[-1].first_index, events[-1].lines) == (written_count - 1, [b"line"])
+    assert (events[-1].first_index, events[-1].lines) == (written_count - 1, [b"line\n"])
 
 
 def test_output_beyond_the_pipes_capacity_arrives_in_order():
     pacer, descriptors, events = create_pacer()
-    expected = [b"%d" % index * 100 for index in range(100_000)]
+    expected = [b"%d" % index * 100 + b"\n" for index in range(100_000)]
 
     def write_lines():
         for line in expected:
-            os.write(descriptors[0], line + b"\n")
+            os.write(descriptors[0], line)
 
     threading.Thread(target=write_lines, daemon=True).start()
     while not events or events[-1].lines[-1] != expected[-1]:

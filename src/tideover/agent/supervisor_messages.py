@@ -24,7 +24,7 @@ class EntryRecorded(SupervisorMessage, frozen=True):
 
 
 class LinesPrinted(SupervisorMessage, frozen=True):
-    """Consecutive whole lines, without line ends. `first_index` counts the rank's earlier lines."""
+    """Consecutive lines, with their line ends. `first_index` counts the rank's earlier lines."""
 
     rank: int
     generation: Epoch

@@ -33,6 +33,7 @@ class Display(Observer):
         output_descriptor: int = 1,
         describe_status: Callable[[JobStatus], str] = describe_progress,
     ) -> None:
+        self.is_terminal = os.isatty(output_descriptor)
         self._describe_status = describe_status
         self._progress_line_time = time.monotonic()
         self._partial_error_lines: dict[int, bytes] = {}

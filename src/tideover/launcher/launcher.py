@@ -124,7 +124,9 @@ async def _run_cluster(
         job = JobClient(store, None).job
         log_recorder = LogRecorder(store, job.job_id, writer_count=1)
         stack.push_async_callback(log_recorder.flush)
-        printer = LinePrinter(display.show_output, store, job.job_id, job.rank_count)
+        printer = LinePrinter(
+            display.show_output, store, job.job_id, job.rank_count, is_terminal=display.is_terminal
+        )
         stack.push_async_callback(printer.flush)
         read_outcome = functools.partial(_read_outcome, CommitLog(store), node.start_index or 0)
         cluster = Cluster(

@@ -13,6 +13,7 @@ import msgspec
 
 from tideover.errors import StoreError
 from tideover.store.base import Store
+from tideover.store.log_checksums import add_checksum
 
 MERGED_PREFIX = "merged-"
 OBJECT_NAME = re.compile(rf"(?:{MERGED_PREFIX})?[0-9]+-(?:all|[0-9]+_[0-9]+)-[0-9a-f]+")
@@ -54,7 +55,8 @@ class BatchMerger:
         ranges = list(map(parse_rank_range, names))
         ranks = [rank for item in ranges for rank in item] if all(ranges) else []
         name = MERGED_PREFIX + create_object_name(min(map(parse_milliseconds, names)), ranks)
-        self._store.put(f"{self._prefix}/{max(minutes)}/{name}", msgspec.msgpack.encode(batches))
+        data = add_checksum(msgspec.msgpack.encode(batches))
+        self._store.put(f"{self._prefix}/{max(minutes)}/{name}", data)
         self._merged_keys += keys
 
 

@@ -18,6 +18,7 @@ import msgspec
 from tideover.errors import CorruptDataError
 from tideover.protocol.identifiers import NO_EPOCH, Epoch
 from tideover.store.base import Store
+from tideover.store.log_checksums import add_checksum, has_checksum, remove_checksum
 from tideover.store.rank_log_merger import (
     MERGED_PREFIX,
     OBJECT_NAME,
@@ -50,7 +51,7 @@ class _Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class OutputLines(_Record, frozen=True, tag=0):
-    """Whole lines of standard output. `first_index` counts the rank's earlier lines.
+    """Lines of standard output, with their ends. `first_index` counts the rank's earlier lines.
 
     In formats 1 and 2 it counts only those of `step`, and there is no generation. Now `step` is 0.
     """
@@ -143,7 +144,8 @@ class RankLogWriter:
             offsets = itertools.accumulate(map(_estimate_size, records), initial=0)
             for _, group in itertools.groupby(records, lambda _: next(offsets) // BATCH_BYTES):
                 batch = list(group)
-                self._pending_batches[_create_batch_name(batch)] = msgspec.msgpack.encode(batch)
+                data = add_checksum(msgspec.msgpack.encode(batch))
+                self._pending_batches[_create_batch_name(batch)] = data
 
     def _write_pending_batches(self) -> None:
         """A failed write may still take effect. Its retry has the same name, in any minute."""
@@ -260,11 +262,12 @@ class RankLogReader:
     def _push_object(self, key: str, name: str, data: bytes) -> None:
         try:
             if name.startswith(MERGED_PREFIX):
-                for minute, batch_name, batch in msgspec.msgpack.decode(data, type=MergedBatches):
+                batches = msgspec.msgpack.decode(remove_checksum(data), type=MergedBatches)
+                for minute, batch_name, batch in batches:
                     if minute >= self._first_minute and self._is_selected_batch(batch_name):
                         self._push_object(key, batch_name, batch)
             else:
-                self._push_records(_decoder.decode(data))
+                self._push_records(_decode_batch(data))
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             self._errors.append(f"{key} is not a valid log batch: {error}")
             marker_time = max(parse_milliseconds(name) / 1000, self._start_time)
@@ -298,6 +301,15 @@ def find_recent_start_time(store: Store, job_id: str, minute_count: int) -> floa
     """Return the start of the last `minute_count` minutes in which a batch was written."""
     minutes = sorted(_list_minutes(store, _get_prefix(job_id)))
     return 60.0 * minutes[-minute_count] if len(minutes) > minute_count else 0.0
+
+
+def _decode_batch(data: bytes) -> list[LogRecord]:
+    records = _decoder.decode(remove_checksum(data))
+    if not has_checksum(data):  # Those formats omitted the line ends.
+        for record in records:
+            if isinstance(record, OutputLines):
+                record.lines[:] = (line + b"\n" for line in record.lines)
+    return records
 
 
 def _estimate_size(record: LogRecord) -> int:

@@ -41,7 +41,7 @@ class LineSplitter:
         return LinePosition(self.line_count, bytes(self._text))
 
     def add_text(self, text: bytes) -> list[bytes]:
-        """Return the lines that `text` completes."""
+        """Return the lines that `text` completes, each with its last byte: LF or CR."""
         lines, start, searched_end = [], 0, len(self._text)
         self._text += text
         while True:
@@ -52,9 +52,16 @@ class LineSplitter:
                 end = carriage_return
             elif end < 0:
                 break
-            lines.append(bytes(self._text[start:end]))
+            lines.append(bytes(self._text[start : end + 1]))
             start = end + 1
         del self._text[:start]
+        self.line_count += len(lines)
+        return lines
+
+    def end_text(self) -> list[bytes]:
+        """Return the text after the last line as a line of its own, if there is any."""
+        lines = [bytes(self._text)] if self._text else []
+        self._text.clear()
         self.line_count += len(lines)
         return lines
 
@@ -99,7 +106,7 @@ class RankStreams:
 
     def forward_text(self) -> None:
         """Empty both pipes."""
-        self._send_lines(self.stdout.read_available())
+        self._send_lines(self.lines.add_text(self.stdout.read_available()))
         if text := self.stderr.read_available():
             self._error_tail = (self._error_tail + text)[-MAX_QUOTED_BYTES:]
             self._send(messages.ErrorTextRead(self._rank, text))
@@ -111,10 +118,9 @@ class RankStreams:
         return list(filter(None, lines))[-MAX_QUOTED_LINE_COUNT:]
 
     def end_line(self) -> None:
-        """End the last line of a rank that has exited without an error."""
+        """Send the last bytes of a rank that has exited without an error, and add none."""
         self.forward_text()
-        if self.lines.get_position().partial_line:
-            self._send_lines(b"\n")
+        self._send_lines(self.lines.end_text())
 
     def report_partial_line(self) -> None:
         """On standard output, a failed rank's fragment would displace the line of the repeat."""
@@ -122,7 +128,7 @@ class RankStreams:
         if text := self.lines.get_position().partial_line:
             self._send(messages.ErrorTextRead(self._rank, text + b"\n"))
 
-    def _send_lines(self, text: bytes) -> None:
-        first_index = self.lines.line_count
-        if lines := self.lines.add_text(text):
+    def _send_lines(self, lines: list[bytes]) -> None:
+        if lines:
+            first_index = self.lines.line_count - len(lines)
             self._send(messages.LinesRead(self._rank, first_index, lines))

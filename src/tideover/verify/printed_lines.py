@@ -42,7 +42,9 @@ def describe_first_difference(expected: Lines, repeated: Lines, actual: Lines) -
 
 
 def _format(line: bytes | None) -> str:
-    return "nothing" if line is None else repr(line.decode(errors="replace")[:_MAX_SHOWN_LENGTH])
+    if line is None:
+        return "nothing"
+    return repr(line.removesuffix(b"\n").decode(errors="replace")[:_MAX_SHOWN_LENGTH])
 
 
 def _get_template(line: bytes) -> _Template:

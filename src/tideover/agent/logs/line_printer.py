@@ -50,12 +50,23 @@ def recall_lines(
 
 
 class LinePrinter:
-    """Holds back the first lines of each `rank_count` ranks while it reads their stored logs."""
+    """Holds back the first lines of each `rank_count` ranks while it reads their stored logs.
+
+    Args:
+        is_terminal: An unfinished line gets a line end, since the next message would overwrite it.
+    """
 
     def __init__(
-        self, write: Callable[[bytes], None], store: Store, job_id: str, rank_count: int
+        self,
+        write: Callable[[bytes], None],
+        store: Store,
+        job_id: str,
+        rank_count: int,
+        *,
+        is_terminal: bool = False,
     ) -> None:
         self._write = write
+        self._is_terminal = is_terminal
         self._recall = functools.partial(recall_lines, store, job_id)
         self._rank_count = rank_count
         self._filters: dict[int, LineFilter] = {}
@@ -90,4 +101,5 @@ class LinePrinter:
 
     def _print_record(self, key: int, record: OutputLines) -> None:
         if lines := self._filters[key].filter(record):
-            self._write(b"\n".join([*lines, b""]))
+            is_unfinished = self._is_terminal and not lines[-1].endswith(b"\n")
+            self._write(b"".join(lines) + b"\n" * is_unfinished)

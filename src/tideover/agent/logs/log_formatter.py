@@ -25,6 +25,7 @@ class LogFormatter:
             self._time_label = f"{time:%Y-%m-%dT%H:%M:%S.%f}Z ".encode()
         if isinstance(record, OutputLines):
             lines = self._filter.filter(record) if self._filter else record.lines
+            lines = [line.removesuffix(b"\n") for line in lines]
             return self._label_lines(b"[rank %d] " % record.rank, lines)
         if isinstance(record, ErrorText):
             lines = (self._partial_lines.pop(record.rank, b"") + record.text).split(b"\n")

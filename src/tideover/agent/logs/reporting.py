@@ -179,7 +179,9 @@ class StandaloneReporter:
         self._logs = LogRecorder(store, job.job_id, job.group_count)
         self.logs: LogRecorder | None = self._logs
         self._output = LineWriter(functools.partial(write_all, sys.stdout.fileno()))
-        self._printer = LinePrinter(self._output.add, store, job.job_id, job.group_size)
+        self._printer = LinePrinter(
+            self._output.add, store, job.job_id, job.group_size, is_terminal=sys.stdout.isatty()
+        )
         self._messages = LineWriter(functools.partial(write_all, sys.stderr.fileno()))
 
     def record(self, entry: AnyEntry) -> None:
