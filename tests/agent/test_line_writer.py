@@ -1,3 +1,5 @@
+import errno
+import functools
 import threading
 from unittest.mock import Mock
 
@@ -22,3 +24,27 @@ def test_slow_reader_blocks_nothing_and_gets_everything_in_order(monkeypatch, is
     writer.close()
 
     assert received == lines
+
+
+def test_full_disk_delays_lines_and_loses_none(monkeypatch):
+    results, received, is_complete = iter([3, None, None, 2, None]), [], threading.Event()
+
+    def write(descriptor, view):
+        if (byte_count := next(results, len(view))) is None:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        received.append(bytes(view[:byte_count]))
+        if received[-1].endswith(b"last\n"):
+            is_complete.set()
+        return byte_count
+
+    monkeypatch.setattr(line_writer, "os", Mock(write=write))
+    monkeypatch.setattr(line_writer, "RETRY_SECONDS", 0)
+    writer = line_writer.LineWriter(
+        functools.partial(line_writer.write_all, 1), lambda _: is_complete.set()
+    )
+    writer.add(b"first line\n")
+    writer.add(b"last\n")
+    is_complete.wait()
+    writer.close()
+
+    assert (b"".join(received), writer.error) == (b"first line\nlast\n", None)

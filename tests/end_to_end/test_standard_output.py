@@ -27,3 +27,12 @@ def test_binary_output_is_unchanged_through_faults(sandbox_job):
     parts = (b"x" * 70_000 + b"\r\n" + generator.randbytes(5000) + b"y" * 70_000 for _ in range(4))
     expected = b"".join(part + b"\rz" for part in parts)
     assert b"".join(launcher.stdout_path.read_bytes() for launcher in launchers) == expected
+
+
+def test_run_fails_if_standard_output_stays_full(kernel_support, job):
+    (job.directory / "model.py").write_text("print('result')")
+    launcher = job.start("-n", 1, "model.py", prefix=("sh", "-c", 'exec "$@" > /dev/full', "sh"))
+
+    assert launcher.wait() == 1
+    assert "cannot write to standard output" in launcher.stderr
+    assert "result" in job.run_command("logs")

@@ -125,3 +125,10 @@ def test_long_timeouts_outlast_a_busy_server(open_bucket, monkeypatch):
         store = open_bucket(server)
         store.has_long_timeouts = True
         assert store.get("a") == b"1"
+
+
+@pytest.mark.parametrize("status", [301, 302, 307])
+def test_endless_redirect_is_a_store_error(open_bucket, status):
+    with ScriptedServer([(status, b"")] * 5000) as server, pytest.raises(StoreError):
+        open_bucket(server).list_keys("a")
+    assert len(server.requests) < 50

@@ -30,9 +30,9 @@ from tideover.agent.startup.upgrade import apply_upgrade, upgrade_job
 from tideover.agent.stdin import store_stdin
 from tideover.agent.supervisor_messages import AgentFailed
 from tideover.connections.framing import encode_frame
-from tideover.errors import CorruptDataError, StoreError, TideoverError
+from tideover.errors import ConfigurationError, CorruptDataError, StoreError, TideoverError
 from tideover.protocol.records import JobDescription, Outcome
-from tideover.store.base import Store
+from tideover.store.base import RejectedRequestError, Store
 from tideover.store.commit_log import CommitLog
 from tideover.store.evidence import print_evidence_location
 from tideover.store.location import open_store
@@ -230,7 +230,11 @@ def _join_job(
                 f"{settings.store_location} {state}"
             )
             return store, job, apply_upgrade(settings, job), outcome
-        except StoreError as error:
+        except (StoreError, ConfigurationError) as error:
+            # The launcher has tested the store, so a rejection is an outage of the running job.
+            is_rejection = isinstance(error.__cause__, RejectedRequestError)
+            if isinstance(error, ConfigurationError) and not (is_supervised and is_rejection):
+                raise
             if not has_reported:
                 print_message(f"waiting for the store: {error}")
             has_reported = True

@@ -127,6 +127,8 @@ def run_program(
             write_summary_file(options.summary, result.compute_summary())
         except StoreError as error:  # The exit code must still tell how the job stands.
             print_message(f"--summary {options.summary} was not written: {error}")
+    if result.has_lost_output and outcome.state == "finished":
+        raise typer.Exit(1)
     raise typer.Exit({"finished": 0, "failed": 1, "stopped": INTERRUPTED_EXIT_CODE}[outcome.state])
 
 

@@ -1,6 +1,7 @@
 """The launcher's output: the ranks' lines on stdout, and messages and progress on stderr."""
 
 import contextlib
+import errno
 import functools
 import os
 import time
@@ -11,7 +12,7 @@ from rich.progress import BarColumn, Progress, TextColumn
 from rich.segment import Segment, Segments
 
 from tideover.agent.logs.descriptions import describe_entry, describe_progress
-from tideover.agent.logs.line_writer import LineWriter, write_all
+from tideover.agent.logs.line_writer import LineWriter, describe_output_error, write_all
 from tideover.agent.supervisor_messages import ErrorTextPrinted
 from tideover.launcher.cluster import Observer
 from tideover.protocol import history
@@ -55,6 +56,12 @@ class Display(Observer):
         self._output = self._create_writer(output_descriptor)
         if self._is_live:
             self._progress.start()
+
+    @property
+    def has_lost_output(self) -> bool:
+        """Whether lines were discarded, although their reader has not left."""
+        error = self._output.error
+        return error is not None and error.errno != errno.EPIPE and not self.is_terminal
 
     def show_message(self, text: str) -> None:
         """Show a message of the runtime."""
@@ -117,6 +124,4 @@ class Display(Observer):
         self._console.print(Segments([Segment(data.decode(errors="replace"))]), crop=False)
 
     def _report_output_error(self, error: OSError) -> None:
-        self.show_message(
-            f"cannot write to standard output ({error.strerror}); the job continues without it"
-        )
+        self.show_message(describe_output_error(error))

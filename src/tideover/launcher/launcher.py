@@ -55,6 +55,7 @@ class RunResult:
     store: Store
     start_time: float
     was_finished: bool = False
+    has_lost_output: bool = False  # Standard output lacks lines.
 
     def compute_summary(self) -> Summary:
         """Summarize the entries of this invocation."""
@@ -97,7 +98,7 @@ def run_job(
                 _run_cluster(settings, store, lock, fork_server, first_index, display, observers)
             )
         store.has_long_timeouts = True
-        return RunResult(outcome, store, start_time)
+        return RunResult(outcome, store, start_time, has_lost_output=display.has_lost_output)
 
 
 async def _run_cluster(

@@ -1,5 +1,6 @@
 """Writes to a stream from a thread, so that a slow or closed reader cannot stall its process."""
 
+import errno
 import os
 import queue
 import select
@@ -10,6 +11,8 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import IO, NamedTuple
 
 MAX_QUEUED_BYTES = 64 << 20
+RETRY_SECONDS = 0.5
+_FULL_DISK_ERRORS = (errno.ENOSPC, errno.EDQUOT)
 
 
 class _Spilled(NamedTuple):
@@ -21,12 +24,18 @@ class _Spilled(NamedTuple):
 class LineWriter:
     """Passes data to `write` in order. After an `OSError` the rest is discarded.
 
-    What the reader is behind by beyond `MAX_QUEUED_BYTES` waits in a temporary file.
+    A full disk is waited for until `close`. What the reader is behind by beyond
+    `MAX_QUEUED_BYTES` waits in a temporary file.
+
+    Attributes:
+        error: The cause of the discard.
     """
 
     def __init__(
         self, write: Callable[[bytes], None], report_error: Callable[[OSError], None] | None = None
     ) -> None:
+        self.error: OSError | None = None
+        self._is_closing = threading.Event()
         self._write = write
         self._report_error = report_error
         self._queue: queue.SimpleQueue[bytes | Future[bytes | _Spilled] | None]
@@ -65,23 +74,34 @@ class LineWriter:
 
     def close(self) -> None:
         """Wait until everything is written."""
+        self._is_closing.set()
         self._queue.put(None)
         self._thread.join()
         self._spiller.shutdown()
 
     def _run(self) -> None:
-        is_open = True
         while (item := self._queue.get()) is not None:
             data = b""
             try:
                 data = item if isinstance(item, bytes) else _read_spilled(item.result())
-                if is_open:
-                    self._write(data)
+                if self.error is None:
+                    self._write_with_retries(data)
             except OSError as error:
-                if is_open and self._report_error:
+                if self.error is None and self._report_error:
                     self._report_error(error)
-                is_open = False
+                self.error = self.error or error
             self._written_bytes += len(data)
+
+    def _write_with_retries(self, data: bytes) -> None:
+        while True:
+            is_last_try = self._is_closing.is_set()
+            try:
+                return self._write(data)
+            except OSError as error:
+                if is_last_try or error.errno not in _FULL_DISK_ERRORS:
+                    raise
+                data = data[getattr(error, "characters_written", 0) :]
+            self._is_closing.wait(RETRY_SECONDS)
 
 
 def _read_spilled(item: bytes | _Spilled) -> bytes:
@@ -91,10 +111,25 @@ def _read_spilled(item: bytes | _Spilled) -> bytes:
 
 
 def write_all(descriptor: int, data: bytes) -> None:
-    """Write all of `data`, also to a descriptor that another process made non-blocking."""
+    """Write all of `data`, also to a descriptor that another process made non-blocking.
+
+    Raises:
+        OSError: Its `characters_written` has the number of bytes that were written before.
+    """
     view = memoryview(data)
     while view:
         try:
             view = view[os.write(descriptor, view) :]
         except BlockingIOError:
             select.select([], [descriptor], [])
+        except OSError as error:
+            error.characters_written = len(data) - len(view)  # type: ignore[attr-defined]
+            raise
+
+
+def describe_output_error(error: OSError) -> str:
+    """Return the message for the `error` that has ended standard output."""
+    return (
+        f"cannot write to standard output ({error.strerror}); the job continues without it, and "
+        "`tideover logs` has its lines"
+    )

@@ -19,7 +19,7 @@ from tideover.agent import supervisor_messages as messages
 from tideover.agent.context import NodeContext
 from tideover.agent.logs.descriptions import describe_entry
 from tideover.agent.logs.line_printer import LinePrinter
-from tideover.agent.logs.line_writer import LineWriter, write_all
+from tideover.agent.logs.line_writer import LineWriter, describe_output_error, write_all
 from tideover.agent.logs.log_recorder import LogRecorder
 from tideover.connections.framing import encode_frame, receive_frame_blocking
 from tideover.errors import StoreError
@@ -178,7 +178,10 @@ class StandaloneReporter:
         self._ticks_per_flush = math.ceil(job.group_count / MAX_WRITERS_PER_FLUSH)
         self._logs = LogRecorder(store, job.job_id, job.group_count)
         self.logs: LogRecorder | None = self._logs
-        self._output = LineWriter(functools.partial(write_all, sys.stdout.fileno()))
+        self._output = LineWriter(
+            functools.partial(write_all, sys.stdout.fileno()),
+            lambda error: self._show_message(describe_output_error(error)),
+        )
         self._printer = LinePrinter(
             self._output.add, store, job.job_id, job.group_size, is_terminal=sys.stdout.isatty()
         )
@@ -190,7 +193,10 @@ class StandaloneReporter:
             self._ticks_per_flush = 1
         self._logs.handle_entry(entry)
         if description := describe_entry(entry):
-            self._messages.add(f"tideover: {description}\n".encode(errors="backslashreplace"))
+            self._show_message(description)
+
+    def _show_message(self, text: str) -> None:
+        self._messages.add(f"tideover: {text}\n".encode(errors="backslashreplace"))
 
     def has_breakpoint(self, entry: Entry) -> bool:
         return False

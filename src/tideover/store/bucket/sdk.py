@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from datetime import datetime
 from typing import Any, cast
 
+from tideover.errors import TideoverError
 from tideover.store.base import Bytes
 from tideover.store.bucket.credentials import Credentials
 from tideover.store.denied_writes import retry_denied_write
@@ -119,21 +120,23 @@ class SdkClient:
             backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
 
     def _send(self, operation: str, parameters: dict[str, Any]) -> Any:
-        from botocore.exceptions import BotoCoreError, ClientError
-        from botocore.parsers import ResponseParserError
+        from botocore.exceptions import ClientError
 
         if "Body" in parameters:
             parameters = {**parameters, "Body": _BodyReader(parameters["Body"])}
+        send_request = getattr(self._get_client(), operation)
         try:
-            response = getattr(self._get_client(), operation)(Bucket=self._bucket, **parameters)
+            response = send_request(Bucket=self._bucket, **parameters)
         except ClientError as error:
             details, metadata = error.response.get("Error", {}), error.response["ResponseMetadata"]
             code = details.get("Code") or "Unknown"
             # S3 can report a failure in the body of a 200 response.
             status = 500 if metadata["HTTPStatusCode"] == 200 else metadata["HTTPStatusCode"]
             raise RequestFailure(details.get("Message") or code, status, code) from error
-        except (BotoCoreError, ResponseParserError) as error:
-            raise RequestFailure(str(error)) from error
+        except (RequestFailure, TideoverError):
+            raise
+        except Exception as error:  # Every node gets the same reply, so none may end a node.
+            raise RequestFailure(str(error) or type(error).__name__) from error
         if (field := _RESULT_FIELDS.get(operation)) and not response.get(field):
             raise RequestFailure(f"the response to {operation} has no {field}")
         return response
@@ -175,6 +178,7 @@ class SdkClient:
             config=config,
         )
         client.meta.events.register("after-call.s3.ListObjectsV2", _check_listing)
+        client.meta.events.register("before-call.s3", _forbid_redirect)
         if self._limits.has_rate_limit:
             _register_rate_limiter(client)
         return client
@@ -188,6 +192,11 @@ def _parse_timestamp(text: str) -> datetime:
         if (value := datetime.fromisoformat(text)).tzinfo:
             return value
     return cast(datetime, parse_timestamp(text))
+
+
+def _forbid_redirect(context: dict[str, Any], **_: object) -> None:
+    """botocore asks for the region after a redirect, endlessly if that is redirected too."""
+    context["s3_redirect"]["redirected"] = True
 
 
 def _check_listing(http_response: Any, **_: object) -> None:
