@@ -23,3 +23,7 @@ class CorruptDataError(TideoverError):
 
 class RetryError(TideoverError):
     """The ranks cannot be saved at this instant. A later attempt may succeed."""
+
+
+class StopTimeoutError(RetryError):
+    """A thread has not stopped in time. It may wait in a file call, which is not its own fault."""

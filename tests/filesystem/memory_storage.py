@@ -12,6 +12,7 @@ from tideover.errors import ProgramError
 from tideover.filesystem.event_loop import ServerLoop
 from tideover.filesystem.file_system import FileSystem
 from tideover.filesystem.inputs.scanner import read_extended_attributes
+from tideover.filesystem.waits import Waits
 
 BLOCK_BYTES = 1 << 16
 
@@ -119,6 +120,7 @@ class MemoryStorage:
             MemoryContents(blocks),
             PlainHost(settings.shared_directories[0], settings.hidden_paths),
         )
+        self.waits = Waits(lambda cause: None)
         self._file_system = FileSystem(settings, fuse_descriptors)
         self._file_system.connect_storage(self)
         self._file_system.load_metadata(segments)

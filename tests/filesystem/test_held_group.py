@@ -6,6 +6,7 @@ import socket
 import pytest
 
 from tideover.filesystem import peers
+from tideover.filesystem.waits import Waits
 
 GENERATION = (1, 0, 0)
 
@@ -22,7 +23,7 @@ class Log:
 class Group:
     def __init__(self, index, others):
         self.log, self._index, self._others = Log(), index, others
-        self.peers = peers.Peers(index, self, peers.TaskSet(pytest.fail))
+        self.peers = peers.Peers(index, self, peers.TaskSet(pytest.fail), Waits(print))
         self.peers.register_service(self.log)
         self.peers.set_generation(GENERATION)
         self.peers.is_serving.set()

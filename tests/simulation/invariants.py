@@ -12,7 +12,7 @@ from tideover.protocol.steps import Stage, get_stage, get_step
 # A holder that has been up and in contact with the store for this many failure timeouts is known.
 SETTLING_TIMEOUTS = 3
 MAX_ATTEMPTS = 3
-# After a try at a cut that has found an obstacle, the ranks run for up to this time.
+# After a try at a cut that has found an obstacle, the next one follows within this time.
 BACKOFF_SECONDS = 1.0
 
 
@@ -192,12 +192,12 @@ class Invariants:
                     )
 
     def check_risk(self, instance):
-        """Beyond the bound, an instance computes only during an obstruction, to get past it."""
+        """No instance computes beyond the bound, not even to get past an obstacle."""
         image, world = instance.image, self._world
         max_seconds = world.parameters.max_loss_seconds
         has_computed = image.work_seconds != self._work_seconds.get(instance.id)
         self._work_seconds[instance.id] = image.work_seconds
-        if has_computed and image.work_seconds > max_seconds and not self._is_obstructed(world.now):
+        if has_computed and image.work_seconds > max_seconds:
             times = image.capture_seconds.items()
             committed = (seconds for key, seconds in times if key in self._committed_ids)
             seconds = image.work_seconds - max(committed, default=0.0)
@@ -309,6 +309,12 @@ class Invariants:
             len(images) == len(self._groups), f"P1: not all groups have captured {checkpoint_id}"
         )
         for sender, image in images.items():
+            line_count = len(images[(sender + 1) % len(images)].file_lines)
+            require(
+                line_count == image.appended_count,
+                f"P1: {checkpoint_id} is no consistent cut: group {sender} has appended "
+                f"{image.appended_count} lines to a file that has {line_count}",
+            )
             for receiver in list_stencil_groups(len(images), sender):
                 counts = image.sent_counts[receiver], images[receiver].received_counts[sender]
                 require(

@@ -51,24 +51,32 @@ class RankLinks:
             if route is None or route.instance_id != peer._instance.id:
                 self._close_connection(peer)
 
-    def send(self, group, message, *, is_lost):
-        """Return False if there is no connection yet. A message on a broken one is lost."""
+    def connect(self, group):
+        """Return the instance of `group`, or None if there is no connection to it yet."""
         world, route = self._world, self._host.routes[group]
         if self.generation is None or route is None or group in self.paused_groups:
-            return False
+            return None
         host, timeout = world.hosts[route.node_id], world.parameters.failure_timeout_seconds
         instance = host.instances.get(route.instance_id)
         peer = instance and instance.links
         if peer not in self._peers:
-            is_reachable = self._can_reach(host)
+            is_reachable = self.can_reach(host)
             if not (is_reachable and peer and peer._accepts(self._instance, self.generation)):
                 deadline = self._connection_deadlines.setdefault(route, world.now + timeout)
                 if world.now >= deadline or (is_reachable and not host.is_alive):
                     del self._connection_deadlines[route]
-                    self._report_failure(host.id, self.generation, route.instance_id)
-                return False
+                    self.report_failure(host.id, self.generation, route.instance_id)
+                return None
             self._peers[peer] = peer._peers[self] = self.generation
             self._connection_deadlines.pop(route, None)
+        return instance
+
+    def send(self, group, message, *, is_lost):
+        """Return False if there is no connection yet. A message on a broken one is lost."""
+        if (instance := self.connect(group)) is None:
+            return False
+        world, peer = self._world, instance.links
+        timeout = world.parameters.failure_timeout_seconds
         self._written_counts[group] += 1
         if not is_lost:
             delay, deadline = world.draw(world.scenario.wire_seconds), world.now + timeout
@@ -83,7 +91,7 @@ class RankLinks:
     def _list_counts(self):
         return self._written_counts, self._read_counts
 
-    def _can_reach(self, host):
+    def can_reach(self, host):
         return not host.is_silent and self._world.network.can_exchange(self._host.id, host.id)
 
     def _accepts(self, sender, generation):
@@ -93,10 +101,10 @@ class RankLinks:
     def _transmit(self, peer, generation, message, deadline):
         if self._peers.get(peer) != generation:
             return
-        if self._can_reach(peer._host):
+        if self.can_reach(peer._host):
             peer._host.run(peer._receive, self, generation, message)
         elif self._world.now >= deadline:
-            self._report_failure(peer._host.id, generation, peer._instance.id)
+            self.report_failure(peer._host.id, generation, peer._instance.id)
         else:
             self._world.call_later(0.5, self._transmit, peer, generation, message, deadline)
 
@@ -112,9 +120,9 @@ class RankLinks:
         for counts in self._list_counts():
             del counts[peer._instance.group]
         if self._world.network.can_send(self._host.id, peer._host.id):
-            peer._report_failure(self._host.id, generation, self._instance.id)
+            peer.report_failure(self._host.id, generation, self._instance.id)
 
-    def _report_failure(self, node_id, generation, instance_id):
+    def report_failure(self, node_id, generation, instance_id):
         if self._instance.is_alive:
             failure = LinkFailure(node_id, generation, instance_id, self._instance.id)
             delay = self._world.network.draw_delay()

@@ -5,6 +5,7 @@ piece of another cut, group or generation changes all later states. One more ite
 `job.run`. A freeze can stop the ranks at any instant, with messages in flight.
 """
 
+from tests.simulation.files import FileServer
 from tests.simulation.invariants import require
 from tests.simulation.rank_links import RankLinks
 from tests.simulation.shadows import Shadow
@@ -16,6 +17,8 @@ from tideover.protocol.steps import NO_LIMIT, Stage, encode_step, get_stage, get
 GROUP_BYTES = 1_000_000
 BLOCKED_SECONDS = 0.5
 FREEZE_SECONDS = 0.004
+# For how long a freeze and a pause of links wait for a file call, and how often they look.
+FREEZE_TIMEOUT_SECONDS, PAUSE_TIMEOUT_SECONDS, CALL_POLL_SECONDS = 5.0, 1.0, 0.05
 RETURN_WORD = encode_step(Stage.RETURNED, 0)
 
 
@@ -34,12 +37,12 @@ class Instance:
         self.id, self.group = order.instance_id, order.group
         self.stencil_groups = list_stencil_groups(world.parameters.group_count, order.group)
         self.image, self.links = Image(order.group), RankLinks(self, host)
-        self.shadow = Shadow(self, host)
+        self.shadow, self.files = Shadow(self, host), FileServer(self, host, self._continue)
         self.attempt, self.position = self.id, launch_id
         self.is_alive = self.is_held = True
         self.is_hung = self.is_loading = self.is_waiting_for_store = False
         self.next_send_defect = self._omitted_message = None
-        self.obstructed_until = self._blocked_at = 0.0
+        self.obstructed_until = self._blocked_at = self._paused_at = 0.0
         self._limit, self._cut_id, self._frozen_at, self._position = NO_LIMIT, None, None, None
         self._is_paused = self._may_return = self._is_approaching = False
         self._computing_since = self._load_order = None
@@ -58,6 +61,10 @@ class Instance:
     @property
     def is_stopped(self):
         return self.is_held or self._is_paused or self._frozen_at is not None
+
+    @property
+    def is_stopping(self):
+        return self.is_stopped or bool(self.links.paused_groups)
 
     @property
     def is_working(self):
@@ -81,20 +88,26 @@ class Instance:
             case instructions.Freeze():
                 require(not self.is_held, f"{self.id} must freeze while it is held")
                 self._is_approaching = False
+                self.files.leave_hold()
                 self._start_freeze(order.call_timeout_seconds)
             case instructions.PauseLinks():
                 require(not self.is_held, f"{self.id} must pause its links while it is held")
                 self._cut_id, self.links.paused_groups = order.cut_id, order.groups
+                self._paused_at = self._world.now
                 self._call_later("cut", self._world.draw(FREEZE_SECONDS), self._report_pause)
             case instructions.Capture():
                 is_frozen = self.image.point == "exited" if order.is_output else self._position
                 require(is_frozen, f"P1: {self.id} must capture ranks that are not frozen")
+                if order.is_hold:
+                    self.files.enter_hold(order.checkpoint_id)
                 seconds = self._world.scenario.capture_seconds
                 self._call_later("cut", self._world.draw(seconds), self._finish_capture, order)
             case instructions.EndCut():
                 limit = self._limit if order.keeps_limit else NO_LIMIT
                 self._end_cut(order.is_held)
                 self._limit = limit
+                if not order.is_held:
+                    self.files.leave_hold()
             case instructions.SetPaused():
                 self._is_paused = order.is_paused
             case instructions.SetReturnAllowed():
@@ -114,6 +127,7 @@ class Instance:
         require(self.is_held and not self.is_loading, f"{self.id} must resume, but is not held")
         self._world.invariants.check_resume(self, generation)
         self.links.attach(generation)
+        self.files.leave_hold()
         self.attempt, self.is_held, self.position = generation, False, None
         self.links.read_sockets()
         if self.image.point == "exited":
@@ -145,6 +159,7 @@ class Instance:
         is_live = self.generation is not None and image.point != "exited"
         is_waiting = is_live and self._is_at_limit()
         is_blocked = image.point == "exchange" and self._world.now >= self._blocked_at
+        is_blocked = is_blocked and self.files.has_appended
         is_busy = is_live and not (is_waiting or is_blocked or self.is_waiting_for_store)
         is_stalled = not is_busy or self._position is not None
         scenario = self._world.scenario
@@ -162,6 +177,7 @@ class Instance:
             is_computing=is_busy and not self.is_hung,
             step_count=None if scenario.is_open_ended else scenario.step_count,
             lag_seconds=self.shadow.get_lag(),
+            is_waiting_for_store=self.files.is_waiting_for_store,
         )
 
     def _call_later(self, kind, delay, callback, *arguments):
@@ -201,13 +217,25 @@ class Instance:
         image, has_exited = self.image, self.image.point == "exited"
         words = () if has_exited else (image.word,) if self._is_at_limit() else None
         obstacle = "injected obstacle" if self._world.now < self.obstructed_until else None
+        cause = None
+        if self.files.is_in_call or self.files.is_leaving_hold:
+            if self._world.now < self._frozen_at + FREEZE_TIMEOUT_SECONDS:
+                self._call_later("cut", CALL_POLL_SECONDS, self._finish_freeze)
+                return
+            obstacle = "a thread did not stop"
+            cause = "store" if self.files.is_waiting_for_store else "peer"
         self._position = Position(
-            image.word, words, has_exited, obstacle, self.links.compute_balance()
+            image.word, words, has_exited, obstacle, self.links.compute_balance(), cause
         )
         self._report(events.Frozen(self.id, self._cut_id, self._position))
 
     def _report_pause(self):
         obstacle = "injected obstacle" if self._world.now < self.obstructed_until else None
+        if self.files.is_in_call:
+            if self._world.now < self._paused_at + PAUSE_TIMEOUT_SECONDS:
+                self._call_later("cut", CALL_POLL_SECONDS, self._report_pause)
+                return
+            obstacle = "a file call did not end"
         self._report(
             events.LinksPaused(self.id, self._cut_id, self.links.compute_balance(), obstacle)
         )
@@ -234,6 +262,7 @@ class Instance:
         self._serials["load"] += 1
         self._end_cut(is_held=True)
         self.links.detach()
+        self.files.reset(order.checkpoint_id)
         self.is_loading, self.position, self._load_order = True, None, order
         if order.source is None:
             self._start_restore(host.cache[key], key in host.corrupt_keys)
@@ -299,9 +328,13 @@ class Instance:
             image.work_seconds += seconds
             self._world.invariants.check_risk(self)
 
+    def _continue(self):
+        self._suspend()
+        self._run()
+
     def _run(self):
         image, scenario = self.image, self._world.scenario
-        if self.is_stopped:
+        if self.is_stopped or self.files.is_leaving_hold:
             return
         if image.point == "exited" or self._is_at_limit():
             if image.point == "boundary" and image.word >= RETURN_WORD:
@@ -316,7 +349,9 @@ class Instance:
             if image.word >= RETURN_WORD:
                 self._world.invariants.check_return()
             self._begin_exchange()
-        if image.point == "exchange":
+        if image.point == "exchange" and not self.files.has_appended:
+            self.files.start_append()
+        elif image.point == "exchange":
             self._send_messages()
             self._finish_exchange()
         else:
@@ -347,7 +382,8 @@ class Instance:
     def _finish_exchange(self):
         image = self.image
         keys = [(image.iteration, group) for group in self.stencil_groups]
-        if not image.outbox and all(key in image.inbox for key in keys):
+        is_sent = not image.outbox and self.files.has_appended and not self.files.is_leaving_hold
+        if is_sent and all(key in image.inbox for key in keys):
             image.point = "compute"
             image.remaining_seconds = self._world.draw(
                 self._world.get_step_seconds(image.iteration)

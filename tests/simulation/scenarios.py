@@ -33,6 +33,8 @@ TAKEOVER_FAULT_KINDS = (
 )  # fmt: skip
 # The seeds from this one on also have more takeovers at once, late allocations and host addresses.
 FIRST_OVERLAP_SEED = 60_000_000
+# The seeds from this one on are those of the other kinds, with files that the groups share.
+FIRST_FILE_SEED = 70_000_000
 FAULT_KINDS = (
     "reclaim",
     "reclaim",
@@ -93,6 +95,8 @@ class Scenario:
     past `step_count` until the faults have stopped and it has converged. With
     `has_output_files`, a load and the ranks' exit need the store. Before `allocation_iteration` a
     bundle is small. With `has_host_address`, no two instances of a group can have an image at once.
+    With `has_shared_files`, each iteration appends to another group's file, which waits for the
+    store. Without `can_refuse_calls`, no freeze ends that wait, as for a large append.
     """
 
     seed: int = 0
@@ -131,6 +135,8 @@ class Scenario:
     has_output_files: bool = False
     allocation_iteration: int = 0
     has_host_address: bool = False
+    has_shared_files: bool = False
+    can_refuse_calls: bool = True
     settings: dict = field(default_factory=dict)
     faults: tuple[Fault, ...] = ()
     forbidden_counts: tuple[str, ...] = ()
@@ -189,6 +195,8 @@ def generate_scenario(seed):
     Three seeds in 23 also have a user's operations, every third job is open-ended, and every
     seventh skips its final flush.
     """
+    if seed >= FIRST_FILE_SEED:
+        return _generate_shared_files(seed)
     if seed >= FIRST_OVERLAP_SEED:
         return _generate_overlaps(seed)
     if seed >= FIRST_TAKEOVER_SEED:
@@ -215,6 +223,14 @@ def generate_scenario(seed):
         spare_count = scenario.spare_count + drain_count * scenario.group_count
         scenario = replace(scenario, spare_count=spare_count)
     return replace(scenario, faults=scenario.faults + operations)
+
+
+def _generate_shared_files(seed):
+    first_seeds = (0, 0, FIRST_PARTIAL_FAULT_SEED, FIRST_SLOW_COMMIT_SEED, FIRST_TAKEOVER_SEED)
+    offset, kind_index = divmod(seed - FIRST_FILE_SEED, len(first_seeds))
+    scenario = generate_scenario(first_seeds[kind_index] + 2 * offset + kind_index % 2)
+    can_refuse_calls = bool(scenario.forbidden_counts or offset % 4)
+    return replace(scenario, seed=seed, has_shared_files=True, can_refuse_calls=can_refuse_calls)
 
 
 def _generate_takeovers(seed):

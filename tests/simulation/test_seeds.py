@@ -11,6 +11,7 @@ import pytest
 
 from tests.simulation.run import run_scenario
 from tests.simulation.scenarios import (
+    FIRST_FILE_SEED,
     FIRST_LINK_SEED,
     FIRST_OVERLAP_SEED,
     FIRST_PARTIAL_FAULT_SEED,
@@ -31,6 +32,8 @@ BATCH_SIZE = 20
         FIRST_PARTIAL_FAULT_SEED + BATCH_SIZE,
         FIRST_TAKEOVER_SEED,
         FIRST_OVERLAP_SEED,
+        FIRST_FILE_SEED,
+        FIRST_FILE_SEED + BATCH_SIZE,
     ],
 )
 def test_batch_of_seeds(first_seed):

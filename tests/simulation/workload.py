@@ -21,6 +21,7 @@ class Image:
         outbox: The (group, iteration, state) of each message that no link has taken yet.
         sent_counts: By peer group, the messages that a link has taken.
         work_seconds: The computing time so far. `capture_seconds` has it for each checkpoint.
+        file_lines: The group's file. `appended_count` is what it has written to the next one's.
     """
 
     state: int
@@ -34,6 +35,8 @@ class Image:
     received_counts: Counter = dataclasses.field(default_factory=Counter)
     work_seconds: float = 0.0
     capture_seconds: dict = dataclasses.field(default_factory=dict)
+    file_lines: list = dataclasses.field(default_factory=list)
+    appended_count: int = 0
 
     def create_copy(self):
         return Image(**{name: copy.copy(value) for name, value in vars(self).items()})

@@ -20,6 +20,7 @@ from tideover.filesystem.content.store import ContentStore
 from tideover.filesystem.inputs.view import HostView
 from tideover.filesystem.references import FileReference
 from tideover.filesystem.settings import FileServerSettings
+from tideover.filesystem.waits import Waits
 from tideover.protocol.identifiers import Epoch
 from tideover.support.async_channel import AsyncChannel
 
@@ -77,8 +78,11 @@ class AgentLink:
         free_bytes = shutil.disk_usage(settings.work_directory).free
         disk_bytes = min(int(free_bytes * settings.disk_share), MAX_DISK_BYTES)
         half_bytes = settings.max_unstored_bytes // 2  # For dirty blocks, and for pending chunks.
-        self._pool = ChunkPool(self._call_agent, settings.work_directory, disk_bytes, half_bytes)
-        self.host = HostView(settings, self._call_agent, self._report_problem)
+        self.waits = Waits(lambda cause: self._send(messages.Waiting(cause)))
+        self._pool = ChunkPool(
+            self._call_agent, self.waits, settings.work_directory, disk_bytes, half_bytes
+        )
+        self.host = HostView(settings, self._call_agent, self.waits, self._report_problem)
         self.contents = ContentStore(self._pool, self.host.read, half_bytes, settings.group_size)
 
     async def run(self) -> None:
@@ -147,6 +151,8 @@ class AgentLink:
                 case messages.SetHold():
                     self._server.set_hold(message.checkpoint_id)
                     self._send(messages.HoldSet())
+                case messages.SetStopping():
+                    self.waits.set_stopping(message.is_stopping)
                 case messages.Detach():
                     self._server.detach()
                 case messages.DropConnections():

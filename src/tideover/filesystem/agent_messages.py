@@ -6,6 +6,7 @@ from tideover.checkpoint.piece import PieceLabel
 from tideover.filesystem.inputs.records import InputEntry
 from tideover.filesystem.references import FileReference
 from tideover.protocol.identifiers import Epoch
+from tideover.protocol.messages import WaitCause
 
 
 class Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -27,6 +28,12 @@ class SetHold(Message, frozen=True):
     """The ranks stay at this checkpoint, or with None go on. Answered by `HoldSet`."""
 
     checkpoint_id: str | None
+
+
+class SetStopping(Message, frozen=True):
+    """Whether ranks of the job are being stopped, so that no request may wait for the store."""
+
+    is_stopping: bool
 
 
 class Detach(Message, frozen=True):
@@ -133,6 +140,12 @@ class LinkLost(Message, frozen=True):
     group: int
 
 
+class Waiting(Message, frozen=True):
+    """A request waits. This is repeated every `waits.REPORT_SECONDS` while one does."""
+
+    cause: WaitCause
+
+
 class Failed(Message, frozen=True):
     """The program has broken a rule, or an input has changed."""
 
@@ -234,6 +247,7 @@ ToServer = (
     | Attach
     | Detach
     | SetHold
+    | SetStopping
     | DropConnections
     | AddConnection
     | TakeSnapshot
@@ -255,6 +269,7 @@ ToAgent = (
     | RequestsPaused
     | RequestConnection
     | LinkLost
+    | Waiting
     | Failed
     | Problem
     | Call

@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator, Callable, Coroutine, Generator, Hasha
 from typing import Any
 
 from tideover.errors import CorruptDataError, TideoverError
+from tideover.filesystem.records import SystemCallError
 
 
 class TaskSet:
@@ -106,7 +107,17 @@ class KeyedMutexes:
 
 
 async def gather_results(coroutines: list[Coroutine[Any, Any, Any]]) -> list[Any]:
-    """Await `coroutines` concurrently. A single one needs no task."""
+    """Await `coroutines` concurrently. A single one needs no task.
+
+    An error for the program is raised once all have ended, so that no call outlives its request.
+    """
     if len(coroutines) == 1:
         return [await coroutines[0]]
-    return await asyncio.gather(*coroutines) if coroutines else []
+    tasks = list(map(asyncio.ensure_future, coroutines))
+    try:
+        return await asyncio.gather(*tasks) if tasks else []
+    except SystemCallError:
+        for result in await asyncio.gather(*tasks, return_exceptions=True):
+            if isinstance(result, BaseException) and not isinstance(result, SystemCallError):
+                raise result from None
+        raise

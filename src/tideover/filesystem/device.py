@@ -16,8 +16,10 @@ from tideover.filesystem.kernel_protocol import InitFlag, Opcode
 from tideover.filesystem.node_ids import NodeIds
 from tideover.filesystem.records import PROGRAM_ERRORS, Name, is_private
 from tideover.filesystem.references import INODE_NAME_PREFIX
+from tideover.filesystem.refused_requests import RefusedRequests
 from tideover.filesystem.request_gate import RequestGate
 from tideover.filesystem.small_transfers import SmallTransfers
+from tideover.filesystem.waits import REFUSAL_ERRNO
 
 # The mounted connection, and an unused open of the device. Linux 6.1 clones the first into the
 # second only if both were opened in one user namespace.
@@ -57,6 +59,7 @@ class FuseDevice:
     """
 
     small_transfers: SmallTransfers
+    refused_requests: RefusedRequests
 
     def __init__(self, descriptors: FuseDescriptors, node_ids: NodeIds, tasks: TaskSet) -> None:
         self.handlers: dict[int, Handler] = {}
@@ -213,9 +216,7 @@ class FuseDevice:
             self._send_reply(unique, error.errno or errno.EACCES, b"")
         else:
             if not isinstance(result, bytes):
-                if opcode != Opcode.SETLKW and _may_call_peers(request):  # `Locks` has that gate.
-                    result = self.gate.run_request(result)
-                reply = self._await_reply(unique, result)
+                reply = self._await_reply(opcode, unique, request, result)
                 if opcode == _WRITE and fuse.is_mapped_write(request.body):
                     self._mapped_writes.add(task := self._tasks.start_task(reply))
                     task.add_done_callback(self._mapped_writes.remove)
@@ -226,13 +227,25 @@ class FuseDevice:
             elif opcode not in _OPCODES_WITHOUT_REPLY:
                 self._send_reply(unique, 0, result)
 
-    async def _await_reply(self, unique: int, result: Coroutine[Any, Any, bytes]) -> None:
-        try:
-            reply = await result
-        except PROGRAM_ERRORS as error:
-            self._send_reply(unique, error.errno or errno.EACCES, b"")
-        else:
-            self._send_reply(unique, 0, reply)
+    async def _await_reply(
+        self, opcode: int, unique: int, request: Request, result: Coroutine[Any, Any, bytes]
+    ) -> None:
+        is_gated = opcode != Opcode.SETLKW and _may_call_peers(request)  # `Locks` has that gate.
+        while True:
+            try:
+                code, reply = 0, await (self.gate.run_request(result) if is_gated else result)
+            except PROGRAM_ERRORS as error:
+                code, reply = error.errno or errno.EACCES, b""
+            if code != REFUSAL_ERRNO:
+                break
+            identity = (opcode, request.pid, request.inode, request.body)
+            if not await self.refused_requests.wait_for_retry(*identity):
+                code = errno.EINTR
+                break
+            repeated = self.handlers[opcode](request)
+            assert not isinstance(repeated, bytes)
+            result = repeated
+        self._send_reply(unique, code, reply)
 
     def _send_reply(self, unique: int, code: int, body: bytes | memoryview) -> None:
         self._lock_waits.pop(unique, None)

@@ -175,7 +175,7 @@ class FileData:
 
     # On the group of a stripe.
 
-    @remote
+    @repeatable
     async def read_content(self, inode: int, offset: int, size: int) -> bytes:
         return await self._context.contents.read(inode, offset, size)
 

@@ -229,6 +229,11 @@ class FileRequests:
         if command == references.GET_LOCK_IOCTL:
             (index,) = fuse.UINT32.unpack_from(request.body, fuse.IOCTL_IN.size)
             return fuse.IOCTL_OUT + self._pack_lock_record(request.inode, handle, index)
+        if command == references.INTERRUPT_IOCTL:
+            fields = references.TRANSFER_RECORD.unpack_from(request.body, fuse.IOCTL_IN.size)
+            transfer = references.BlockedTransfer(*fields)
+            is_interrupted = self.context.device.refused_requests.interrupt_transfer(transfer)
+            return fuse.IOCTL_OUT + bytes([is_interrupted])
         if command == references.PREPARE_SNAPSHOT_IOCTL:
             return fuse.IOCTL_OUT + await self._prepare_snapshot()
         if command != references.FINISH_RESTORE_IOCTL:

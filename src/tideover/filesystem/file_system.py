@@ -28,8 +28,10 @@ from tideover.filesystem.peers import PeerHost, Peers
 from tideover.filesystem.read_log import ReadLog, ReadReplay
 from tideover.filesystem.records import Placement
 from tideover.filesystem.references import FileReference
+from tideover.filesystem.refused_requests import RefusedRequests
 from tideover.filesystem.settings import FileServerSettings
 from tideover.filesystem.tables import TableSet
+from tideover.filesystem.waits import Waits
 from tideover.protocol.identifiers import Epoch
 
 
@@ -40,6 +42,8 @@ class Storage(PeerHost, Protocol):
     def contents(self) -> ContentStore: ...
     @property
     def host(self) -> HostView: ...
+    @property
+    def waits(self) -> Waits: ...
     def report_failure(self, message: str) -> None: ...
 
 
@@ -54,7 +58,7 @@ class FileSystem:
     def connect_storage(self, storage: Storage) -> None:
         self._storage = storage
         self._tasks = TaskSet(storage.report_failure)
-        self._peers = Peers(self._settings.group, storage, self._tasks)
+        self._peers = Peers(self._settings.group, storage, self._tasks, storage.waits)
         asyncio.get_running_loop().set_exception_handler(
             lambda _, details: self._tasks.record_failure(
                 details.get("exception") or RuntimeError(details["message"])
@@ -63,6 +67,7 @@ class FileSystem:
         self._layout = layout = Layout(self._settings)
         self._kernel = kernel = KernelInodes(get_anchor_attributes(layout.root))
         self._device = FuseDevice(self._fuse_descriptors, kernel.node_ids, self._tasks)
+        self._device.refused_requests = RefusedRequests(storage.waits)
         answer_early = functools.partial(answer_for_anchor, layout, kernel)
         self._device_start = self._tasks.start_task(self._device.start(answer_early))
 

@@ -22,6 +22,7 @@ import msgspec
 
 from tideover.filesystem.concurrency import TaskSet
 from tideover.filesystem.records import PROGRAM_ERRORS, raise_errno
+from tideover.filesystem.waits import Waits
 from tideover.protocol.hold_fence import HoldFence
 from tideover.protocol.identifiers import Epoch
 
@@ -83,10 +84,10 @@ class _Link:
 class Peers:
     """Runs the methods of registered services on any group."""
 
-    def __init__(self, group: int, host: PeerHost, tasks: TaskSet) -> None:
+    def __init__(self, group: int, host: PeerHost, tasks: TaskSet, waits: Waits) -> None:
         self.is_serving = asyncio.Event()  # Incoming calls wait for it.
         self.is_isolated = False  # A shadow stands in for all groups.
-        self._group, self._host, self._tasks = group, host, tasks
+        self._group, self._host, self._tasks, self._waits = group, host, tasks, waits
         self._generation: Epoch | None = None
         self._endpoints: list[_Endpoint] = []
         self._endpoints_by_method: dict[Any, _Endpoint] = {}
@@ -130,7 +131,8 @@ class Peers:
             self._send_call(link.writer, call_id, link.calls[call_id])
         else:
             self._request_connection(group)
-        code, body = await reply
+        with self._waits.count_wait("peer"):
+            code, body = await reply
         if code:
             raise_errno(code)
         return typing.cast(Result, endpoint.result_decoder.decode(body))

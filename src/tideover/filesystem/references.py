@@ -15,6 +15,7 @@ import enum
 import fcntl
 import os
 import struct
+from typing import NamedTuple
 
 import msgspec
 
@@ -28,6 +29,8 @@ LOCK_RECORD = struct.Struct("<IIIIQQ")
 GET_LOCK_IOCTL = 3 << 30 | LOCK_RECORD.size << 16 | 0x7701  # _IOWR('w', 1, LOCK_RECORD)
 FINISH_RESTORE_IOCTL = 0x7702  # _IO('w', 2)
 PREPARE_SNAPSHOT_IOCTL = 2 << 30 | MAX_MESSAGE_BYTES << 16 | 0x7703  # _IOR('w', 3, char[])
+TRANSFER_RECORD = struct.Struct("<IQQ??")  # A `BlockedTransfer`. The reply is a boolean.
+INTERRUPT_IOCTL = 3 << 30 | TRANSFER_RECORD.size << 16 | 0x7704  # _IOWR('w', 4, TRANSFER_RECORD)
 _FLOCK = struct.Struct("hhqqi4x")
 
 
@@ -55,6 +58,16 @@ class FileLock(msgspec.Struct, frozen=True, array_like=True):
     pid: int
     start: int
     length: int
+
+
+class BlockedTransfer(NamedTuple):
+    """A system call of thread `tid` that reads or writes. `is_append` means RWF_APPEND."""
+
+    tid: int
+    inode: int
+    byte_count: int
+    is_write: bool
+    is_append: bool
 
 
 def get_inode_path(inode: int) -> bytes:
@@ -110,9 +123,14 @@ def finish_restore() -> None:
     _control_server(FINISH_RESTORE_IOCTL)
 
 
-def _control_server(command: int) -> bytes:
+def interrupt_transfer(transfer: BlockedTransfer) -> bool:
+    """Return whether `transfer` waits for the store and now fails. The caller must restart it."""
+    return bool(_control_server(INTERRUPT_IOCTL, TRANSFER_RECORD.pack(*transfer))[0])
+
+
+def _control_server(command: int, argument: bytes = bytes(MAX_MESSAGE_BYTES)) -> bytes:
     descriptor = os.open("/", os.O_RDONLY | os.O_DIRECTORY)
     try:
-        return fcntl.ioctl(descriptor, command, bytes(MAX_MESSAGE_BYTES))
+        return fcntl.ioctl(descriptor, command, argument)
     finally:
         os.close(descriptor)

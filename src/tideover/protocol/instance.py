@@ -34,7 +34,7 @@ from tideover.protocol.messages import (
     Position,
     Route,
 )
-from tideover.protocol.risk import RiskClock
+from tideover.protocol.risk import MIN_OBSTACLE_SECONDS, OBSTACLE_FACTOR, RiskClock
 
 
 class InstanceState:
@@ -68,6 +68,7 @@ class InstanceState:
         self._base_id: str | None = None  # That of the order.
         self._is_logging = self._is_pulling = self._is_pull_cancelled = False
         self._max_risk_seconds = math.inf
+        self._final_risk_seconds: float | None = None  # Set while the bound is exceeded.
         self._committed_id: str | None = None
         self._may_return = self._has_logged_exit = False
         output.append(instructions.StartInstance(self._id, self._group))
@@ -308,13 +309,20 @@ class InstanceState:
         return report.phase == "running" and not is_waiting and not is_frozen
 
     def _update_pause(self) -> None:
-        """An obstacle to a cut can end only while the ranks run."""
+        """An obstacle to a cut can end only while the ranks run, so a pause allows for that."""
         self.risk_clock.note_commit(self._committed_id)
         is_obstructed = self._cut is not None and self._cut.phase == "backoff"
         is_running = self.report.phase == "running" and not self.report.has_exited
-        is_over_bound = self.risk_clock.seconds_at_risk >= self._max_risk_seconds
-        is_paused = is_running and is_over_bound and not is_obstructed
-        self._set_pause(Pause(self._committed_id) if is_paused else None)
+        seconds, max_seconds = self.risk_clock.seconds_at_risk, self._max_risk_seconds
+        if seconds < max_seconds:
+            self._final_risk_seconds = None
+        elif self._final_risk_seconds is None:
+            self._final_risk_seconds = max(
+                OBSTACLE_FACTOR * max_seconds, seconds + MIN_OBSTACLE_SECONDS
+            )
+        is_final = self._final_risk_seconds is not None and seconds >= self._final_risk_seconds
+        is_paused = is_running and (is_final or (seconds >= max_seconds and not is_obstructed))
+        self._set_pause(Pause(self._committed_id, is_final) if is_paused else None)
 
     def _set_pause(self, pause: Pause | None) -> None:
         if (pause is None) != (self.report.pause is None):

@@ -22,6 +22,9 @@ MINIMUM_FLUSH_COST_SHARE = 0.04
 MINIMUM_COST_SECONDS = 0.001
 # With a fixed checkpoint interval, the store is at most this many checkpoints behind.
 CHECKPOINTS_PER_FLUSH = 10
+# A program may delay a cut for half of `max_loss_seconds`. With an interval of at most this share,
+# the cut still precedes the pause.
+OBSTRUCTED_INTERVAL_SHARE = 0.35
 
 
 def compute_daly_interval(cost_seconds: float, seconds_per_failure: float) -> float:

@@ -16,6 +16,7 @@ from tideover.protocol.steps import Stage
 InstancePhase = Literal["starting", "held", "loading", "running", "shadowing", "failed"]
 TakeoverPhase = Literal["preparing", "preloading", "logging", "shadowing", "deferred", "copying"]
 CutPhase = Literal["limit", "approach", "freeze", "save", "backoff", "output"]
+WaitCause = Literal["store", "peer"]  # What a file call waits for. A peer is another file server.
 PlanState = Literal["waiting", "launching", "restoring", "running"]
 
 
@@ -268,9 +269,14 @@ class Failure(Value, frozen=True):
 
 
 class Pause(Value, frozen=True):
-    """The ranks are stopped until a commit after `committed_id`, to keep `max_loss_seconds`."""
+    """The ranks are stopped until a commit after `committed_id`, to keep `max_loss_seconds`.
+
+    Attributes:
+        is_final: They may not even run to get past an obstacle to a cut.
+    """
 
     committed_id: str | None
+    is_final: bool = False
 
 
 class Position(Value, frozen=True):
@@ -283,6 +289,7 @@ class Position(Value, frozen=True):
         obstacle: Why the group cannot be saved now.
         byte_balance: The bytes written to other groups, minus those read from them. It falls while
             the group drains its links.
+        wait_cause: The obstacle is a thread that waits in a file call, so it is not the program's.
     """
 
     lowest_word: int
@@ -290,6 +297,7 @@ class Position(Value, frozen=True):
     is_final: bool
     obstacle: str | None = None
     byte_balance: int = 0
+    wait_cause: WaitCause | None = None
 
 
 class CutReport(Value, frozen=True):
@@ -364,6 +372,7 @@ class Progress(Value, frozen=True):
         step_count: The job's number of steps, if the program has announced it.
         lag_seconds: For a shadow, its source's running time since the shadow's position.
         call_count: The communication calls that the ranks have started since their last load.
+        is_waiting_for_store: A file call of this group, or one that it serves, waits for the store.
     """
 
     instance_id: str
@@ -380,11 +389,13 @@ class Progress(Value, frozen=True):
     step_count: int | None = None
     lag_seconds: float | None = None
     call_count: int = 0
+    is_waiting_for_store: bool = False
 
     @property
     def is_active(self) -> bool:
         """Whether the instance works without waiting for another."""
-        return self.is_awaited or (bool(self.busy_ranks) and not self.is_stopped)
+        is_waiting = self.is_stopped or self.is_waiting_for_store
+        return self.is_awaited or (bool(self.busy_ranks) and not is_waiting)
 
 
 class CpuSpeed(Value, frozen=True):

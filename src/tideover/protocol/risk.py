@@ -8,6 +8,10 @@ from tideover.protocol.messages import CaptureSummary
 
 # The rest of `max_loss_seconds` is for the rollback. Checkpoints aim at 80%.
 PAUSE_SHARE = 0.9
+# Paused ranks may run on to this multiple of their bound, to get past an obstacle to a cut.
+OBSTACLE_FACTOR = 0.95 / PAUSE_SHARE
+# They have at least this time for it, since an agent may notice the bound a heartbeat late.
+MIN_OBSTACLE_SECONDS = 0.1
 
 
 class RiskClock:

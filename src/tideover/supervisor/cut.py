@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
-from tideover.errors import RetryError
+from tideover.errors import RetryError, StopTimeoutError
 from tideover.image.capture import Capture
 from tideover.image.page_writing import BaseDigests
 from tideover.mpi.service import MpiService
@@ -44,6 +44,7 @@ class GroupCut:
         self._send = send
         self._waiting_words: dict[int, int] = {}  # By rank.
         self._is_parking = self._is_parked = self._owes_boundary = self._owes_pause = False
+        self._is_timeout = False
         self._cut_id: str | None = None
         self._position: Position | None = None
         self._capture: Capture | None = None
@@ -120,7 +121,7 @@ class GroupCut:
             return
         if position != self._position:
             self._position = position
-            self._send(messages.Frozen(self._cut_id, position))
+            self._send(messages.Frozen(self._cut_id, position, self._is_timeout))
         if self._capture:
             self._capture.encode()  # While the coordinator collects the groups' positions.
 
@@ -162,16 +163,20 @@ class GroupCut:
             if not self._trees.is_frozen:
                 self._trees.stop()
             self._owes_pause, self.due_time = False, math.inf
+        except StopTimeoutError:  # The other threads must not run for as long as that one waits.
+            self.due_time = 0.0
         except RetryError:
             self.due_time = time.monotonic() + PAUSE_RETRY_SECONDS
 
     def _freeze_ranks(self) -> str | None:
         """Return the obstacle, if there is one."""
+        self._is_timeout = not self._is_parked
         if not self._is_parked:
             return "a rank did not leave its MPI call"
         try:
             self._capture = self._trees.freeze()
         except RetryError as error:
+            self._is_timeout = isinstance(error, StopTimeoutError)
             return str(error)
         self._mpi.start_drain()
         return None

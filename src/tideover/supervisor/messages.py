@@ -210,10 +210,11 @@ class AtBoundary(Message, frozen=True):
 
 
 class Frozen(Message, frozen=True):
-    """Repeated whenever the position changes."""
+    """Repeated whenever the position changes. With `is_timeout`, a thread has not stopped."""
 
     cut_id: str
     position: Position
+    is_timeout: bool = False
 
 
 class LinksPaused(Message, frozen=True):

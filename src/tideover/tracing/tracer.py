@@ -9,13 +9,14 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass
 
-from tideover.errors import ProgramError, RetryError
+from tideover.errors import ProgramError, RetryError, StopTimeoutError
 from tideover.support import procfs
 from tideover.support.libc import Call
 from tideover.tracing import arch, kills, ptrace, safe_points, virtual_cpu
 from tideover.tracing.affinity import AFFINITY_CALLS, HiddenAffinities
 from tideover.tracing.arch import BATCH_SYSTEM_CALL_OFFSET, Registers
 from tideover.tracing.batch import CONTROL_ADDRESSES, CallBatch
+from tideover.tracing.blocked_transfers import BlockedTransfers
 from tideover.tracing.observed_calls import SENDING_CALLS, ObservedCalls
 from tideover.tracing.ptrace import Event, Request
 from tideover.tracing.queries import ProcessAnswers
@@ -32,6 +33,7 @@ EXECUTION_FAILURE_CODE = 127
 ENDING_CALLS = (Call.EXECVE, Call.EXECVEAT, Call.EXIT_GROUP)  # These give up the address space.
 _EXIT_POLL_SECONDS = 0.05  # The exit of a main thread before its other threads sends no SIGCHLD.
 _VDSO_LOOP_SECONDS = 0.001
+_RESTART_SECONDS = 1.0  # A thread whose file call is interrupted has at least this time to stop.
 _SIGNAL_BURST_SECONDS = 1.0
 _CONTINUATION_DESCRIPTION = "was stopped by the program, and continued by SIGCONT from outside"
 _SIG_IGN_ACTION = struct.pack("4Q", 1, 0, 0, 0)
@@ -73,6 +75,7 @@ class Tracer:
         self._tracees: dict[int, Tracee] = {}
         self._trees = TracedTrees(self._statuses, self._signals, self._tracees, {})
         self._calls = ObservedCalls(self._trees)
+        self._transfers = BlockedTransfers(self._statuses)
         self.clock_cookie = self._calls.clocks.cookie
         self.affinities = HiddenAffinities(self._tracees)
         self._events: list[TracerEvent] = []
@@ -209,6 +212,7 @@ class Tracer:
             self.thaw()
             raise
         except (ProcessLookupError, FileNotFoundError) as error:
+            procfs.read_status(os.getpid())  # A sandbox without /proc is a fault of the node.
             self.thaw()
             raise RetryError(f"a process was killed during the freeze: {error}") from error
         finally:
@@ -271,8 +275,10 @@ class Tracer:
                 break
             if not self._statuses.wait_until_readable(_EXIT_POLL_SECONDS):
                 self._check_main_threads(running)
+                if self._transfers.interrupt_calls(running):
+                    deadline = max(deadline, time.monotonic() + _RESTART_SECONDS)
             if running and time.monotonic() > deadline:
-                raise RetryError(
+                raise StopTimeoutError(
                     f"thread {running[0].tid} of process {running[0].pid} did not stop"
                     f" within {timeout_seconds:g} s"
                 )
@@ -368,11 +374,14 @@ class Tracer:
         self._root_pids.discard(tid)
         self._starting_pids.discard(tid)
         self._calls.forget_thread(tid)
+        self._transfers.forget_thread(tid)
         self.affinities.bound_cpus.pop(tid, None)
 
     def _handle_stop(self, tracee: Tracee, status: int) -> None:
         tid, event, number = tracee.tid, status >> 16, os.WSTOPSIG(status)
         tracee.is_interrupted = tracee.is_held = False
+        if self._transfers.restart_call(tracee, status):
+            return
         if event == Event.STOP:
             was_stopped, tracee.is_group_stopped = tracee.is_group_stopped, number != signal.SIGTRAP
             if was_stopped and self._signals.is_continued_from_outside(tracee.pid, tid):

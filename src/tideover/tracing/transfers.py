@@ -57,7 +57,7 @@ def _find_remainder(
 ) -> Remainder | None:
     descriptor = arguments[0] & 0xFFFFFFFF
     flags = arguments[_FLAG_INDICES[number]] & 0xFFFFFFFF if number in _FLAG_INDICES else 0
-    buffer = _find_next_buffer(_list_buffers(pid, number, arguments), done_count)
+    buffer = _find_next_buffer(list_buffers(pid, number, arguments), done_count)
     if buffer is None or flags & socket.MSG_DONTWAIT:
         return None
     address, size = buffer
@@ -87,7 +87,7 @@ def _find_remainder(
     return None
 
 
-def _list_buffers(pid: int, number: int, arguments: tuple[int, ...]) -> list[tuple[int, int]]:
+def list_buffers(pid: int, number: int, arguments: tuple[int, ...]) -> list[tuple[int, int]]:
     if number == Call.GETRANDOM:
         return [(arguments[0], arguments[1])]
     if number in _COUNT_INDICES:

@@ -161,7 +161,7 @@ def enable_faulting(threads: Iterable[StoppedThread]) -> None:
 
 def enable_faulting_after_exec(statuses: StatusQueue, pid: int) -> None:
     """An exec turns it off. `pid` goes from its PTRACE_EVENT_EXEC to the exit of a call."""
-    _run_to_call_exit(statuses, pid)
+    run_to_call_exit(statuses, pid)
     registers, mask = x86_64.read_registers(pid), ptrace.read_signal_mask(pid)
     vdso = procfs.find_vdso(pid)
     offset = read_memory(pid, vdso.start, len(vdso)).index(x86_64.SYSTEM_CALL_INSTRUCTION)
@@ -169,7 +169,7 @@ def enable_faulting_after_exec(statuses: StatusQueue, pid: int) -> None:
     x86_64.write_registers(
         pid, registers.prepare_call(vdso.start + offset, Call.ARCH_PRCTL, _ENABLING_ARGUMENTS)
     )
-    owes_stop_signal = _run_to_call_exit(statuses, pid)
+    owes_stop_signal = run_to_call_exit(statuses, pid)
     if error_number := -x86_64.read_registers(pid).result:
         raise OSError(error_number, f"cannot enable CPUID faulting: {os.strerror(error_number)}")
     x86_64.write_registers(pid, registers)
@@ -178,7 +178,7 @@ def enable_faulting_after_exec(statuses: StatusQueue, pid: int) -> None:
         os.kill(pid, signal.SIGSTOP)
 
 
-def _run_to_call_exit(statuses: StatusQueue, pid: int) -> bool:
+def run_to_call_exit(statuses: StatusQueue, pid: int) -> bool:
     """Return whether that has discarded the program's SIGSTOP, which no mask holds back."""
     has_discarded = False
     while True:

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import math
 import socket
+import time
 from collections.abc import Callable, Container
 from typing import NoReturn
 
@@ -11,6 +13,7 @@ from msgspec.structs import replace
 from tideover.agent.cache.buffers import Buffer, CacheError
 from tideover.agent.context import NodeContext
 from tideover.agent.files.evidence import upload_evidence
+from tideover.agent.files.link_watch import LinkWatch
 from tideover.agent.files.server_link import Result, ServerLink
 from tideover.agent.files.store_requests import StoreRequests
 from tideover.checkpoint.piece import PieceLabel
@@ -20,12 +23,17 @@ from tideover.filesystem import agent_messages as messages
 from tideover.filesystem.content.piece import read_piece
 from tideover.filesystem.references import FileReference
 from tideover.filesystem.settings import FileServerSettings
+from tideover.filesystem.waits import REPORT_SECONDS
 from tideover.protocol import events, history
 from tideover.protocol.identifiers import Epoch
-from tideover.protocol.messages import Failure, LinkFailure, Plan, Route
+from tideover.protocol.messages import Failure, LinkFailure, Plan, Route, WaitCause
 from tideover.support.tasks import run_in_thread
 
 EVIDENCE_ID = "evidence"  # In place of a checkpoint id.
+# A link has failed after this many failure timeouts, by when a lost node has been removed.
+STALL_TIMEOUTS = 2
+# A wait has ended once the server has omitted this many reports.
+MAX_MISSED_REPORTS = 4
 
 
 class FileService:
@@ -49,7 +57,9 @@ class FileService:
         self._link: ServerLink | None = None
         self._load_result: asyncio.Future[Result | None] | None = None
         self._generation: Epoch | None = None
-        self._is_held = False
+        self._is_held = self._is_stopping = False
+        self._waited_at: dict[WaitCause, float] = {}
+        self._link_watch: LinkWatch[tuple[int, bool]] = LinkWatch()
         self._end_shadow: Callable[[str], None] | None = None
         self._snapshot_lock = asyncio.Lock()
         self._pause_id, self._is_paused = 0, asyncio.Event()
@@ -106,6 +116,24 @@ class FileService:
         """Return the server's confirmation, which no rank may precede, or None without a hold."""
         was_held, self._is_held = self._is_held, False
         return self._link.call(messages.SetHold(None)) if was_held and self._link else None
+
+    def set_stopping(self, is_stopping: bool) -> None:
+        """Set whether ranks are being stopped, for which waits for the store must give way."""
+        if is_stopping != self._is_stopping:
+            self._is_stopping = is_stopping
+            self._send(messages.SetStopping(is_stopping))
+
+    def get_wait_cause(self) -> WaitCause | None:
+        """Return what the server's requests have just waited for. The store takes precedence."""
+        since = time.monotonic() - MAX_MISSED_REPORTS * REPORT_SECONDS
+        causes: tuple[WaitCause, ...] = ("store", "peer")
+        return next((item for item in causes if self._waited_at.get(item, -math.inf) > since), None)
+
+    def check_links(self) -> None:
+        """Report the connections that move no data. Call this periodically."""
+        timeout = STALL_TIMEOUTS * self._context.settings.parameters.failure_timeout_seconds
+        for group, _ in self._link_watch.list_stalled(self._connections, time.monotonic(), timeout):
+            self._report_link_failure(self._plan.routes[group])
 
     def detach(self) -> None:
         """Close all connections, and open no more."""
@@ -224,7 +252,8 @@ class FileService:
         if self._link is not None:
             self._link.close()
         self._link = self._generation = self._end_shadow = None
-        self._is_held = False
+        self._is_held = self._is_stopping = False
+        self._waited_at.clear()
         self._close_connections(range(self._settings.group_count))
 
     def _create_label(self, checkpoint_id: str) -> PieceLabel:
@@ -253,6 +282,8 @@ class FileService:
                     self._context.tasks.start(self._connect(self._link, route, event))
             case messages.LinkLost():
                 self._report_link_failure(self._plan.routes[event.group])
+            case messages.Waiting():
+                self._waited_at[event.cause] = time.monotonic()
             case messages.Failed():
                 self._fail(Failure("error", event.message))
             case messages.Problem():

@@ -4,7 +4,10 @@ import asyncio
 import time
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from tideover.agent.context import NodeContext
+from tideover.agent.files.service import FileService
 from tideover.agent.sandboxes.capture import Capture
 from tideover.agent.sandboxes.step_limit import StepLimit
 from tideover.errors import ProgramError
@@ -28,6 +31,7 @@ class SandboxCuts:
         context: NodeContext,
         instance_id: str,
         limit: StepLimit,
+        files: FileService,
         send: Callable[[messages.Message], None],
         fail: Callable[[Failure], None],
     ) -> None:
@@ -35,7 +39,7 @@ class SandboxCuts:
         self.pause_seconds = 0.0
         self._context = context
         self._instance_id = instance_id
-        self._limit = limit
+        self._limit, self._files = limit, files
         self._send = send
         self._fail = fail
         self._cut_id: str | None = None
@@ -48,6 +52,11 @@ class SandboxCuts:
     def is_stopped(self) -> bool:
         """Whether the ranks do not run."""
         return self.is_held or self._is_paused or self._frozen_at is not None
+
+    @property
+    def is_stopping(self) -> bool:
+        """Whether a freeze or a pause has been ordered."""
+        return self._is_paused or self._frozen_at is not None
 
     @property
     def is_awaited(self) -> bool:
@@ -73,7 +82,9 @@ class SandboxCuts:
             case instructions.Freeze():
                 self._frozen_at, self._awaits_freeze = time.monotonic(), True
                 self._is_approaching = False
-                self._send(messages.Freeze(self._cut_id or "", instruction.call_timeout_seconds))
+                # Paused ranks must not run on to their next call.
+                timeout_seconds = None if self._is_paused else instruction.call_timeout_seconds
+                self._send(messages.Freeze(self._cut_id or "", timeout_seconds))
             case instructions.EndCut():
                 cut_limit = limit.cut_limit if instruction.keeps_limit else NO_LIMIT
                 self.end_cut(is_held=instruction.is_held)
@@ -119,7 +130,9 @@ class SandboxCuts:
         if event.cut_id == self._cut_id:
             self._awaits_freeze = False
             self.is_at_boundary = event.position.boundary_words is not None
-            self._context.submit(events.Frozen(self._instance_id, event.cut_id, event.position))
+            cause = self._files.get_wait_cause() if event.is_timeout else None
+            position = replace(event.position, wait_cause=cause)
+            self._context.submit(events.Frozen(self._instance_id, event.cut_id, position))
 
     def start_capture(self, request: instructions.Capture, capture: Capture) -> None:
         """Run `capture` in the background."""

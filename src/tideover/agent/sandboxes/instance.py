@@ -67,7 +67,9 @@ class SandboxInstance:
         ]
         self.links = RankLinks(context, self.instance_id, self.ranks, plan)
         self.files = FileService(context, self.instance_id, self.group, plan, self._fail)
-        self.cuts = SandboxCuts(context, self.instance_id, self.limit, self._send, self._fail)
+        self.cuts = SandboxCuts(
+            context, self.instance_id, self.limit, self.files, self._send, self._fail
+        )
         self.shadowing = Shadowing(
             context, self.instance_id, ranks, self.files, self._send, self.prepare_load
         )
@@ -143,6 +145,7 @@ class SandboxInstance:
                 tasks.start(self.shadowing.measure_capacity())
             case _:
                 self.cuts.execute(instruction)
+        self.files.set_stopping(self.cuts.is_stopping or self.link_pause.is_active)
 
     def set_gate(self, step: int | None) -> None:
         """Let no rank go beyond `step` completed steps."""
@@ -157,6 +160,7 @@ class SandboxInstance:
     def sample(self) -> Progress:
         """Return where the ranks are."""
         now, limit, cuts = time.monotonic(), self.limit, self.cuts
+        self.files.check_links()
         if limit.update():
             cuts.proceed()
         words = dict(zip(self.ranks, limit.get_steps(), strict=True))
@@ -191,6 +195,7 @@ class SandboxInstance:
             step_count=limit.get_step_count(),
             lag_seconds=self.shadowing.lag_seconds,
             call_count=limit.count_calls(),
+            is_waiting_for_store=self.files.get_wait_cause() == "store",
         )
 
     def _resume(self, generation: Epoch) -> None:

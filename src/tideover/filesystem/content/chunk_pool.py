@@ -21,11 +21,14 @@ from tideover.filesystem.agent_messages import (
 from tideover.filesystem.content.chunks import compute_digest
 from tideover.filesystem.content.disk_cache import DiskCache, Location
 from tideover.filesystem.content.shared_calls import SharedCalls
+from tideover.filesystem.waits import Waits
 
 # Writers wait above this. It bounds a piece, and so the duration of a takeover.
 MAX_PENDING_BYTES = 256 << 20
 # The same for the pending chunks that the disk has refused.
 MAX_MEMORY_BYTES = 8 << 20
+# The writes that a freeze can neither restart nor wait for may reach this multiple of both.
+OVERDRAFT_FACTOR = 2
 MEMORY_CACHE_CHUNK_COUNT = 8
 UPLOAD_COUNT = 16
 MAX_BATCH_COUNT = 8  # The chunks of one upload, if the queue has enough for all uploaders.
@@ -57,9 +60,14 @@ class ChunkPool:
     """Uploads new chunks in the background, and fetches evicted ones on demand."""
 
     def __init__(
-        self, call_agent: CallAgent, directory: str, disk_budget_bytes: int, max_pending_bytes: int
+        self,
+        call_agent: CallAgent,
+        waits: Waits,
+        directory: str,
+        disk_budget_bytes: int,
+        max_pending_bytes: int,
     ) -> None:
-        self._call_agent = call_agent
+        self._call_agent, self._waits = call_agent, waits
         self._disk = DiskCache(directory, disk_budget_bytes)
         room_bytes = max(disk_budget_bytes // 2, MAX_MEMORY_BYTES)
         self._max_pending_bytes = min(room_bytes, max_pending_bytes, MAX_PENDING_BYTES)
@@ -105,9 +113,12 @@ class ChunkPool:
         return self._compute_fill_share() < 1
 
     async def wait_for_room(self) -> None:
-        while not self.has_room():
+        """May fail with `waits.REFUSAL_ERRNO`."""
+        while self._compute_fill_share() >= (
+            OVERDRAFT_FACTOR if self._waits.allows_overdraft else 1
+        ):
             self._has_room.clear()
-            await self._has_room.wait()
+            await self._waits.wait_for_store(self._has_room.wait())
 
     def read_local(self, digest: bytes, offset: int, size: int) -> bytes | None:
         """Return a range of a chunk, or None if it must be fetched."""
@@ -126,8 +137,8 @@ class ChunkPool:
             return None
 
     async def fetch(self, digest: bytes) -> bytes:
-        """Return a chunk from the store, and cache it."""
-        return await self._fetches.call(digest, self._fetch)
+        """Return a chunk from the store, and cache it. May fail with `waits.REFUSAL_ERRNO`."""
+        return await self._waits.wait_for_store(self._fetches.call(digest, self._fetch))
 
     async def upload_chunks(self) -> None:
         """Run until cancelled. Raise `CorruptDataError` if the disk has lost a pending chunk."""

@@ -25,6 +25,7 @@ from tideover.filesystem.content.extents import (
     split_range,
 )
 from tideover.filesystem.inputs.records import SPAN_BYTES
+from tideover.filesystem.records import SystemCallError
 from tideover.filesystem.tables import TableSet
 
 MAX_DIRTY_BYTES = 16 << 20
@@ -48,7 +49,10 @@ class _DirtyBlock:
 
 
 class ContentStore:
-    """An unknown inode is all holes. Calls may be concurrent, may wait, and raise no `OSError`."""
+    """An unknown inode is all holes. Calls may be concurrent, and may wait.
+
+    Their only `OSError` is that of `waits.REFUSAL_ERRNO`, after which a write may be partial.
+    """
 
     def __init__(
         self, pool: ChunkPool, read_input: ReadInput, max_dirty_bytes: int, rank_count: int
@@ -188,6 +192,8 @@ class ContentStore:
     async def _read_base(self, base: InputBase, offset: int, size: int) -> bytes:
         try:
             return await self._read_input(base.path, offset, size)
+        except SystemCallError:
+            raise
         except OSError as error:
             message = f"the program changed an input that cannot be read: {error}"
             raise ProgramError(message) from error

@@ -1,6 +1,7 @@
 """The host's tree as the ranks see it: immutable, apart from the files of the job's inbox."""
 
 import asyncio
+import contextlib
 import errno
 import math
 import os
@@ -10,9 +11,10 @@ from collections.abc import Callable
 
 import msgspec
 
-from tideover.errors import CorruptDataError
+from tideover.errors import CorruptDataError, ProgramError
 from tideover.filesystem import agent_messages as messages
 from tideover.filesystem.content.chunk_pool import CallAgent
+from tideover.filesystem.content.chunks import compute_digest
 from tideover.filesystem.content.extents import split_range
 from tideover.filesystem.content.shared_calls import SharedCalls
 from tideover.filesystem.inputs.records import (
@@ -26,9 +28,12 @@ from tideover.filesystem.inputs.records import (
     is_below,
     read_verified_block,
 )
+from tideover.filesystem.inputs.scanner import read_span
 from tideover.filesystem.settings import FileServerSettings
+from tideover.filesystem.waits import Waits
 
 HostStatus = InputEntry
+_SpanKey = tuple[bytes, InputEntry, int]  # The file's path and record, and the span's index.
 
 # A group stores small inputs up to this total. Beyond it, only those of `MAX_TINY_BYTES`.
 MAX_STORED_BYTES = 256 << 20
@@ -39,6 +44,8 @@ MAX_PROBLEM_COUNT = 5
 # Each group lists the inbox at most once a second, and all together at most this often.
 INBOX_LISTINGS_PER_SECOND = 16
 FIRST_INBOX_TIMEOUT_SECONDS = 2.0
+# After this time, a span whose digest is in the index is read first and recorded later.
+SPAN_TIMEOUT_SECONDS = 2.0
 
 _ROOT_ENTRY = InputEntry(stat.S_IFDIR | 0o755, 4096, 0)
 _EMPTY_DIRECTORY = InputDirectory({})
@@ -53,6 +60,7 @@ class _SavedRecords(msgspec.Struct):
     directories: dict[tuple[bytes, bytes], bytes] = {}  # By path, and a single entry's name.
     spans: dict[str, InputSpan] = {}  # The most recently used one is the last.
     stored_bytes: int = 0
+    unrecorded_spans: dict[str, _SpanKey] = {}  # The store may lack these. The oldest is the first.
 
 
 class HostView:
@@ -62,10 +70,11 @@ class HostView:
         self,
         settings: FileServerSettings,
         call_agent: CallAgent,
+        waits: Waits,
         report_problem: Callable[[str], None],
     ) -> None:
         self.scope = 0
-        self._call_agent = call_agent
+        self._call_agent, self._waits = call_agent, waits
         self._is_first_group = settings.group == 0
         self._report_problem = report_problem
         self._shared_directories = [os.fsencode(path) for path in settings.shared_directories]
@@ -75,7 +84,10 @@ class HostView:
         self._directories: dict[tuple[bytes, bytes], InputDirectory] = {}
         self._blocks: dict[bytes, bytes] = {}  # By digest.
         self._directory_calls: SharedCalls[tuple[bytes, bytes], InputDirectory] = SharedCalls()
-        self._span_calls: SharedCalls[tuple[bytes, InputEntry, int], InputSpan] = SharedCalls()
+        self._span_calls: SharedCalls[_SpanKey, InputSpan] = SharedCalls()
+        self._span_reads: SharedCalls[_SpanKey, InputSpan] = SharedCalls()
+        self._block_calls: SharedCalls[bytes, bytes] = SharedCalls()
+        self._recording: asyncio.Task[None] | None = None
         self._reported_paths: set[bytes] = set()
         self._inbox_paths: set[bytes] = set()
         self._inbox_entries: dict[bytes, InputEntry] = {}
@@ -93,6 +105,7 @@ class HostView:
             except (msgspec.DecodeError, UnicodeDecodeError) as error:
                 raise CorruptDataError(f"the piece's input records are invalid: {error}") from error
         self._refresh_inbox()
+        self._start_recording()
         if self._is_first_group:
             self._hashing = asyncio.ensure_future(self._call_agent(messages.HashInputs(scope)))
 
@@ -133,7 +146,10 @@ class HostView:
         ]
 
     async def read(self, path: bytes, offset: int, size: int) -> bytes:
-        """Return the recorded bytes of a range, up to the file's recorded end."""
+        """Return the recorded bytes of a range, up to the file's recorded end.
+
+        May fail with `waits.REFUSAL_ERRNO`.
+        """
         entry = await self._find_entry(path) or await self._find_inbox_entry(path)
         if entry is None:
             raise create_input_error(path, "has no record in the store")
@@ -167,27 +183,64 @@ class HostView:
 
     async def _load_directory(self, key: tuple[bytes, bytes]) -> InputDirectory:
         if (data := self._records.directories.get(key)) is None:
-            data = await self._call_agent(messages.GetDirectory(self.scope, *key))
+            with self._waits.count_wait("store"):
+                data = await self._call_agent(messages.GetDirectory(self.scope, *key))
             self._records.directories[key] = data
         self._directories[key] = msgspec.msgpack.decode(data, type=InputDirectory)
         return self._directories[key]
 
     async def _get_span(self, path: bytes, entry: InputEntry, index: int) -> InputSpan:
-        spans, name = self._records.spans, get_span_name(path, entry, index)
-        spans[name] = span = spans.pop(name, None) or await self._span_calls.call(
-            (path, entry, index), self._load_span
-        )
+        key = path, entry, index
+        if (span := self._records.spans.get(get_span_name(*key))) is not None:
+            return self._cache_span(key, span)
+        return await self._waits.wait_for_store(self._span_reads.call(key, self._find_span))
+
+    def _cache_span(self, key: _SpanKey, span: InputSpan) -> InputSpan:
+        spans, name = self._records.spans, get_span_name(*key)
+        spans.pop(name, None)
+        spans[name] = span
         if len(spans) > MAX_SAVED_SPAN_COUNT:
             del spans[next(iter(spans))]
         return span
 
-    async def _load_span(self, key: tuple[bytes, InputEntry, int]) -> InputSpan:
+    async def _find_span(self, key: _SpanKey) -> InputSpan:
+        """The index fixes the bytes of a file with digests, so those need no record beforehand."""
+        unrecorded, name = self._records.unrecorded_spans, get_span_name(*key)
+        if not key[1].span_digests:
+            return await self._span_calls.call(key, self._load_span)
+        if not unrecorded:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(SPAN_TIMEOUT_SECONDS):
+                    return await self._span_calls.call(key, self._load_span)
+        try:
+            digests = await asyncio.to_thread(lambda: tuple(map(compute_digest, read_span(*key))))
+        except ProgramError:  # The job may have a copy.
+            return await self._span_calls.call(key, self._load_span)
+        if (span := self._records.spans.get(name)) is not None:
+            return span
+        unrecorded[name] = key
+        self._start_recording()
+        return self._cache_span(key, InputSpan(digests, is_stored=False))
+
+    def _start_recording(self) -> None:
+        async def record_spans() -> None:
+            unrecorded = self._records.unrecorded_spans
+            while unrecorded:
+                name, key = next(iter(unrecorded.items()))
+                await self._span_calls.call(key, self._load_span)
+                del unrecorded[name]
+            self._recording = None
+
+        if self._recording is None and self._records.unrecorded_spans:
+            self._recording = asyncio.get_running_loop().create_task(record_spans())
+
+    async def _load_span(self, key: _SpanKey) -> InputSpan:
         size = key[1].size
         has_room = self._records.stored_bytes + size <= MAX_STORED_BYTES
         may_store = size <= (SPAN_BYTES if has_room else MAX_TINY_BYTES)
         self._records.stored_bytes += size * may_store
         data = await self._call_agent(messages.GetSpan(self.scope, *key, may_store))
-        return msgspec.msgpack.decode(data, type=InputSpan)
+        return self._cache_span(key, msgspec.msgpack.decode(data, type=InputSpan))
 
     async def _read_block(self, path: bytes, entry: InputEntry, index: int) -> bytes:
         span = None
@@ -201,7 +254,16 @@ class HostView:
             data = await asyncio.to_thread(read_verified_block, path, entry, span, index)
             if data is None:
                 self._report_once(path, "differs on this node; the ranks read the job's copy of it")
-        self._blocks[digest] = data = data or await self._call_agent(messages.FetchChunk(digest))
+        if data is None:
+            call = self._block_calls.call(digest, self._fetch_block)
+            return await self._waits.wait_for_store(call)
+        return self._cache_block(digest, data)
+
+    async def _fetch_block(self, digest: bytes) -> bytes:
+        return self._cache_block(digest, await self._call_agent(messages.FetchChunk(digest)))
+
+    def _cache_block(self, digest: bytes, data: bytes) -> bytes:
+        self._blocks[digest] = data
         if len(self._blocks) > CACHED_BLOCK_COUNT:
             del self._blocks[next(iter(self._blocks))]
         return data
@@ -227,7 +289,8 @@ class HostView:
 
     async def _find_inbox_entry(self, path: bytes) -> InputEntry | None:
         if path not in self._inbox_entries:
-            data = await self._call_agent(messages.GetInboxEntry(self.scope, path))
+            with self._waits.count_wait("store"):
+                data = await self._call_agent(messages.GetInboxEntry(self.scope, path))
             if entry := _entry_decoder.decode(data):
                 self._inbox_entries[path] = entry
         return self._inbox_entries.get(path)

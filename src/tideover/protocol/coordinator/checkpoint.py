@@ -66,6 +66,7 @@ class Checkpoints:
             cut, and yields to a hold.
         standing_cut: Becomes an attempt if the ranks reach its step boundary.
         started_at: The start of the checkpoint interval.
+        obstructed_interval_seconds: Bounds that interval, once the program has delayed a cut long.
     """
 
     _environment: Environment
@@ -81,6 +82,7 @@ class Checkpoints:
     switch: Attempt | None = None
     standing_cut: CutState | None = None
     started_at: float = -math.inf
+    obstructed_interval_seconds: float = math.inf
     group_bytes: dict[int, int] = field(default_factory=dict)
     # When this coordinator's recorded commit and its pending one were captured.
     _cut_times: deque[tuple[str, float]] = field(default_factory=lambda: deque(maxlen=2))
@@ -90,12 +92,18 @@ class Checkpoints:
         seconds_per_loss = intervals.estimate_seconds_per_sudden_loss(
             self._environment.parameters, self._log.observed_seconds, self._log.sudden_loss_count
         )
-        return intervals.compute_checkpoint_interval(
+        seconds = intervals.compute_checkpoint_interval(
             self._environment.parameters,
             intervals.estimate_checkpoint_cost(self._costs.highest),
             self._costs.latency_seconds,
             seconds_per_loss,
         )
+        return min(seconds, self.obstructed_interval_seconds)
+
+    def reserve_obstacle_time(self) -> None:
+        """Start each later cut early enough for the longest obstacle that the program may have."""
+        max_loss_seconds = self._environment.parameters.max_loss_seconds
+        self.obstructed_interval_seconds = intervals.OBSTRUCTED_INTERVAL_SHARE * max_loss_seconds
 
     def restart_interval(self, time: float) -> None:
         """Count the checkpoint interval from `time`."""

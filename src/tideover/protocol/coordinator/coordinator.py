@@ -159,8 +159,9 @@ class Coordinator:
         )
         self._evacuation = Evacuation(environment, members, log, inventory, costs, checkpoints)
         progress = CutProgress(
-            environment, log, costs, rank_map, checkpoints, takeovers, termination, loss_bound
-        )
+            environment, log, costs, rank_map, checkpoints, takeovers, recovery, termination,
+            loss_bound,
+        )  # fmt: skip
         self._cut_schedule = CutSchedule(
             environment, log, costs, rank_map, checkpoints, takeovers, requests, termination, flush,
             self._evacuation, loss_bound, progress,

@@ -19,7 +19,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from tideover.protocol.identifiers import Epoch
-from tideover.protocol.messages import Cut, CutLabel, CutPhase, InstanceReport, Position
+from tideover.protocol.messages import Cut, CutLabel, CutPhase, InstanceReport, Position, WaitCause
 from tideover.protocol.records import CommitStage
 from tideover.protocol.steps import Stage, get_stage, get_step
 
@@ -34,6 +34,7 @@ class CutState:
         changed_at: When the phase began, or when the bytes in flight last fell.
         has_arrived: In "approach": every group is at a boundary.
         positions: In "freeze": those of all groups, once all are frozen.
+        wait_cause: That of the position with `obstacle`.
         moving_groups: With `call_timeout_seconds`, as in `Cut`.
     """
 
@@ -47,6 +48,7 @@ class CutState:
     obstacle: str | None = None
     moving_groups: tuple[int, ...] = ()
     call_timeout_seconds: float | None = None
+    wait_cause: WaitCause | None = None
 
     @property
     def is_drained(self) -> bool:
@@ -79,7 +81,10 @@ class CutState:
             self.has_arrived = all(item.has_arrived for item in reports)
         elif self.phase == "freeze":
             positions = tuple(item.position for item in reports if item.position)
-            self.obstacle = next((item.obstacle for item in positions if item.obstacle), None)
+            self.obstacle, self.wait_cause = next(
+                ((item.obstacle, item.wait_cause) for item in positions if item.obstacle),
+                (None, None),
+            )
             if len(positions) == len(reports) and positions != self.positions:
                 self.positions, self.changed_at = positions, now
 

@@ -1,5 +1,6 @@
 """Takes the running cut through its phases, and decides how long it waits for a step boundary."""
 
+import math
 from dataclasses import dataclass, replace
 
 from tideover.protocol import history
@@ -10,6 +11,7 @@ from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.loss_bound import LossBound
 from tideover.protocol.coordinator.plan import RankMap
+from tideover.protocol.coordinator.recovery import Recovery
 from tideover.protocol.coordinator.takeovers import Takeovers
 from tideover.protocol.coordinator.termination import Termination
 from tideover.protocol.records import Commit, Outcome
@@ -31,6 +33,12 @@ MAX_BACKOFF_SECONDS = 1.0
 MAX_COUNTED_TRY_SECONDS = 8.0
 # A shorter obstacle is routine, and the user is not told of it.
 MIN_REPORTED_OBSTACLE_SECONDS = 5.0
+# An obstacle that lasts this share of `max_loss_seconds` would outlast what a pause allows for it.
+LONG_OBSTACLE_SHARE = 0.05
+# The rollbacks for an obstacle that fail the job, if each is within two `max_loss_seconds`.
+MAX_OBSTACLE_ROLLBACKS = 3
+# The failure timeouts for which a cut waits for a call to another file server.
+PEER_WAIT_TIMEOUTS = 4
 
 
 @dataclass(eq=False)
@@ -43,6 +51,7 @@ class CutProgress:
     _map: RankMap
     _checkpoints: Checkpoints
     _takeovers: Takeovers
+    _recovery: Recovery
     _termination: Termination
     _loss_bound: LossBound
     # The tries in a row that have had an obstacle, their duration, and the end of the last.
@@ -51,6 +60,10 @@ class CutProgress:
     _obstructed_seconds: float = 0.0
     _obstructed_at: float = 0.0
     _obstructed_generation: object = None
+    _peer_wait_start: float | None = None
+    # The rollbacks in a row for the program's obstacles, and the time of the last.
+    _rollback_count: int = 0
+    _rolled_back_at: float = -math.inf
     # What the last standing cut followed, and the checkpoint that it became.
     _followed_commit: object = None
     _boundary_id: str | None = None
@@ -83,13 +96,15 @@ class CutProgress:
             else:
                 self._back_off(attempt, cut.obstacle)
         elif cut.phase == "freeze" and cut.is_drained and self._check_return(cut):
-            self._obstacle_count, self._obstructed_seconds = 0, 0.0
+            self._forget_obstacles()
             cut.begin_save(now, self._map.header.epoch, may_return=self._log.may_return())
             if cut.moving_groups:
                 self._environment.output.append(history.PhaseStarted(phase="switch"))
         elif cut.phase == "backoff":
             seconds = MIN_BACKOFF_SECONDS * 2 ** min(self._obstacle_count, 16)
-            if now - cut.changed_at >= min(seconds, MAX_BACKOFF_SECONDS):
+            # A try lets paused ranks run until all have left their MPI calls.
+            is_futile = self._loss_bound.has_final_pause and self._map.is_waiting_for_store()
+            if now - cut.changed_at >= min(seconds, MAX_BACKOFF_SECONDS) and not is_futile:
                 self._checkpoints.restart_cut(attempt)
 
     def advance_standing_cut(self) -> None:
@@ -173,26 +188,72 @@ class CutProgress:
             seconds = MAX_LOSS_SHARE * parameters.max_loss_seconds
         return now - self._stall[1] > BOUNDARY_TIMEOUT_SECONDS + seconds
 
+    def _forget_obstacles(self) -> None:
+        self._obstacle_count, self._obstructed_seconds, self._peer_wait_start = 0, 0.0, None
+
     def _back_off(self, attempt: Attempt, obstacle: str) -> None:
-        now, parameters = self._environment.now, self._environment.parameters
+        """Only an obstacle of the program itself can fail the job."""
+        now, cause = self._environment.now, attempt.cut.wait_cause
         if self._obstructed_generation != (generation := self._map.header.generation):
             # No cut is tried during a rollback, so the earlier obstacle may have ended meanwhile.
             self._obstructed_generation = generation
-            self._obstacle_count, self._obstructed_seconds = 0, 0.0
-        was_reported, self._obstacle = bool(self.describe_obstacle()), obstacle
-        if self._obstacle_count:
-            self._obstructed_seconds += min(now - self._obstructed_at, MAX_COUNTED_TRY_SECONDS)
-        if not was_reported and (message := self.describe_obstacle()):
-            self._environment.report_problem(message)
+            self._forget_obstacles()
+        if cause == "peer" and self._map.is_waiting_for_store():
+            cause = "store"
+        elif cause is None and self._loss_bound.has_final_pause and self._log.pending:
+            cause = "store"  # The ranks cannot get past the obstacle before that record.
+        try_seconds = min(now - self._obstructed_at, MAX_COUNTED_TRY_SECONDS)
+        try_seconds *= bool(self._obstacle_count)
         self._obstacle_count, self._obstructed_at = self._obstacle_count + 1, now
         self._checkpoints.restart_cut(attempt).enter_phase("backoff", now)
-        if self._obstructed_seconds > (timeout_seconds := parameters.max_loss_seconds / 2):
-            message = (
-                f"the program could not be saved for {format_duration(timeout_seconds)}, half of "
-                f"--max-loss. At the last try, in step {self._map.get_lowest_step()}: {obstacle}. "
-                "If that phase ends by itself, raise --max-loss"
+        if cause == "peer":
+            self._bound_peer_wait()
+            return
+        self._peer_wait_start = None
+        if cause is None:
+            self._count_obstacle(obstacle, try_seconds)
+
+    def _bound_peer_wait(self) -> None:
+        """A rollback replaces every file server and every connection between them."""
+        now, parameters = self._environment.now, self._environment.parameters
+        if self._peer_wait_start is None:
+            self._peer_wait_start = now
+        if now - self._peer_wait_start > PEER_WAIT_TIMEOUTS * parameters.failure_timeout_seconds:
+            self._roll_back("a file call gets no answer from another node")
+
+    def _count_obstacle(self, obstacle: str, try_seconds: float) -> None:
+        now, max_loss_seconds = self._environment.now, self._environment.parameters.max_loss_seconds
+        was_reported, self._obstacle = bool(self.describe_obstacle()), obstacle
+        self._obstructed_seconds += try_seconds
+        if not was_reported and (message := self.describe_obstacle()):
+            self._environment.report_problem(message)
+        is_stuck = self._loss_bound.has_final_pause
+        if is_stuck or self._obstructed_seconds > LONG_OBSTACLE_SHARE * max_loss_seconds:
+            self._checkpoints.reserve_obstacle_time()
+        if is_stuck:
+            is_recent = now - self._rolled_back_at < 2 * max_loss_seconds
+            self._rollback_count, self._rolled_back_at = is_recent * self._rollback_count + 1, now
+        if self._obstructed_seconds > max_loss_seconds / 2:
+            self._fail_job(f"for {format_duration(max_loss_seconds / 2)}, half of --max-loss")
+        elif is_stuck and self._rollback_count >= MAX_OBSTACLE_ROLLBACKS:
+            self._fail_job(f"within --max-loss, in {self._rollback_count} attempts")
+        elif is_stuck:
+            self._roll_back(
+                f"no checkpoint can be taken within --max-loss: {obstacle}. The work since the "
+                "last one is repeated, with more frequent checkpoints"
             )
-            self._termination.end_job(Outcome("failed", message))
+
+    def _roll_back(self, reason: str) -> None:
+        self._environment.report_problem(reason)
+        self._recovery.roll_back(reason)
+
+    def _fail_job(self, limit_description: str) -> None:
+        message = (
+            f"the program could not be saved {limit_description}. At the last try, in step "
+            f"{self._map.get_lowest_step()}: {self._obstacle}. If that phase ends by itself, raise "
+            "--max-loss"
+        )
+        self._termination.end_job(Outcome("failed", message))
 
     def _check_return(self, cut: CutState) -> bool:
         """Fail the job, and return False, if the ranks have left `job.run` at different steps."""

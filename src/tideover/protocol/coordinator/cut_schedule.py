@@ -190,6 +190,8 @@ class CutSchedule:
             return False
         if self._map.is_blocked():  # It would interrupt the diagnosis of a deadlock.
             return False
+        if age_seconds >= self._checkpoints.obstructed_interval_seconds:
+            return True
         if self._flush.delays_cuts and self._log.flush is not None:
             return age_seconds >= intervals.compute_max_checkpoint_interval(
                 environment.parameters, self._costs.latency_seconds

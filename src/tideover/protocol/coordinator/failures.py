@@ -215,6 +215,7 @@ class Failures:
         now, is_fixed = self._environment.now, self._environment.parameters.is_step_timeout_fixed
         elapsed_seconds, self._sampled_at = max(0.0, now - self._sampled_at), now
         previous, self._busy_seconds = self._busy_seconds, {}
+        is_waiting_for_store = self._map.is_waiting_for_store()
         failure_timeout = self._environment.parameters.failure_timeout_seconds
         idle_timeout = max(MIN_IDLE_LOAD_SECONDS, STALL_TIMEOUTS * failure_timeout)
         for group, route in self._hosts.list_all_routes():
@@ -237,7 +238,7 @@ class Failures:
             if is_fixed and progress.busy_ranks and (progress.stage or progress.step):
                 marker = (route.instance_id, instance.generation, progress.stage, progress.step)
                 seconds = previous.get(marker, -elapsed_seconds)
-                seconds += 0.0 if progress.is_stopped else elapsed_seconds
+                seconds += 0.0 if progress.is_stopped or is_waiting_for_store else elapsed_seconds
                 self._busy_seconds[marker] = seconds
                 message = message or _describe_hang(progress, seconds, timeout)
             if message is not None:

@@ -8,6 +8,7 @@ from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Members
 from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.redundancy import Redundancy
+from tideover.protocol.messages import Pause
 from tideover.support.units import format_duration
 
 MAX_NAMED_NODE_COUNT = 3
@@ -20,6 +21,7 @@ class LossBound:
     Attributes:
         needs_cut: An agent that knows the newest commit pauses its ranks.
         is_waiting: An agent has paused its ranks.
+        has_final_pause: Some ranks cannot run before the next commit, even for an obstacle.
     """
 
     _environment: Environment
@@ -30,6 +32,7 @@ class LossBound:
     _checkpoints: Checkpoints
     needs_cut: bool = False
     is_waiting: bool = False
+    has_final_pause: bool = False
     _waited_at: float | None = None
 
     def update_pauses(self) -> None:
@@ -40,6 +43,7 @@ class LossBound:
         newest_id = newest.checkpoint_id if newest else None
         self.needs_cut = any(pause.committed_id == newest_id for pause in pauses.values())
         self.is_waiting = bool(pauses)
+        self.has_final_pause = Pause(newest_id, is_final=True) in pauses.values()
         if self.is_waiting and self.needs_cut:
             quiet_seconds = 2 * environment.parameters.max_loss_seconds
             if self._waited_at is None or environment.now - self._waited_at > quiet_seconds:

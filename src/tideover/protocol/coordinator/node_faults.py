@@ -126,7 +126,14 @@ class NodeFaults:
                 self._failures.evict_node(member, "it cannot use the store, and the job waits")
 
     def _is_blocking(self, member: Member) -> bool:
-        """Return whether no rank of the job computes, and the node's ranks are not ready."""
+        """Return whether no rank of the job computes, and the node's ranks are not ready.
+
+        While its file server waits for the store, other ranks that seem to compute may wait for it.
+        """
+        owners = map(self._map.get_owner, self._environment.groups)
+        pairs = zip(owners, self._map.list_samples(), strict=True)
+        if any(owner is member and item and item.is_waiting_for_store for owner, item in pairs):
+            return True
         orders = member.sent_directive.instances if member.sent_directive else ()
         is_ready = all(
             (instance := member.instances.get(order.instance_id)) is not None

@@ -111,6 +111,10 @@ class RankMap:
         """Return the lowest sampled stage of the routed instances."""
         return min((item.stage for item in self.list_samples() if item), default=Stage.COLLECTIVES)
 
+    def is_waiting_for_store(self) -> bool:
+        """Return whether a file call waits for the store. Any rank may then wait for that call."""
+        return any(item and item.is_waiting_for_store for item in self.list_samples())
+
     def is_blocked(self) -> bool:
         """Return whether ranks are blocked in calls, and none computes or waits for the runtime."""
         samples = self.list_samples()

@@ -1,0 +1,60 @@
+"""The kernel's reads and writes between two tries. `waits.py` explains why a try is refused."""
+
+import asyncio
+import contextlib
+import dataclasses
+import os
+
+from tideover.filesystem import kernel_protocol as fuse
+from tideover.filesystem.kernel_protocol import Opcode
+from tideover.filesystem.references import BlockedTransfer
+from tideover.filesystem.waits import Waits
+
+RETRY_SECONDS = 0.1
+
+
+@dataclasses.dataclass(slots=True)
+class _RefusedRequest:
+    opcode: int
+    tid: int
+    inode: int
+    body: bytes
+    is_interrupted: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
+
+    def belongs_to(self, transfer: BlockedTransfer) -> bool:
+        """Return whether the restart of `transfer` replaces this request."""
+        if (self.tid, self.inode) != (transfer.tid, transfer.inode):
+            return False
+        if not transfer.is_write:
+            return self.opcode == Opcode.READ
+        if self.opcode != Opcode.WRITE or fuse.is_mapped_write(self.body):
+            return False
+        _, _, size, _, flags = fuse.TRANSFER_IN.unpack_from(self.body)
+        is_append = transfer.is_append or bool(flags & os.O_APPEND)
+        return not is_append or size == transfer.byte_count  # Its earlier parts cannot be undone.
+
+
+class RefusedRequests:
+    """`tid` is a thread's id in the PID namespace of the mount."""
+
+    def __init__(self, waits: Waits) -> None:
+        self._waits = waits
+        self._requests: dict[int, _RefusedRequest] = {}
+
+    async def wait_for_retry(self, opcode: int, tid: int, inode: int, body: bytes) -> bool:
+        """Return True when the request is to be repeated, or False if it must fail with EINTR."""
+        assert opcode in (Opcode.READ, Opcode.WRITE, Opcode.FALLOCATE), opcode
+        request = _RefusedRequest(opcode, tid, inode, body)
+        self._requests[id(request)] = request
+        with self._waits.count_wait("store"), contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(RETRY_SECONDS):
+                await request.is_interrupted.wait()
+        del self._requests[id(request)]
+        return not request.is_interrupted.is_set()
+
+    def interrupt_transfer(self, transfer: BlockedTransfer) -> bool:
+        """Fail the refused requests of `transfer`. Return whether it has any."""
+        requests = [item for item in self._requests.values() if item.belongs_to(transfer)]
+        for request in requests:
+            request.is_interrupted.set()
+        return bool(requests)
