@@ -15,8 +15,9 @@
 # If all nodes are lost at once, Slurm starts them again.
 #SBATCH --requeue
 #SBATCH --open-mode=append
-# The time limit is a notice. The lead time covers --notice and 60 s of Slurm's jitter.
-#SBATCH --signal=B:USR1@180
+# All nodes reach the time limit together, so its notice must cover an upload of the whole state to
+# the store. Slurm sends the signal up to 60 s early. Keep TIDEOVER_SCHEDULER_NOTICE below the lead.
+#SBATCH --signal=B:USR1@900
 set -u
 : "${TIDEOVER_STORE:?set it to the store}" "${TIDEOVER_JOB:?set it to the name of the job}"
 
@@ -32,5 +33,6 @@ fi
 quote_words() { printf "'%s' " "${@//\'/\'\\\'\'}"; }
 # A request that waits in the queue keeps its priority, so it is not replaced soon.
 export TIDEOVER_BOOT_TIMEOUT=${TIDEOVER_BOOT_TIMEOUT:-24h}
+export TIDEOVER_SCHEDULER_NOTICE=${TIDEOVER_SCHEDULER_NOTICE:-840s}
 exec tideover agent --request-command "$(quote_words bash "$0" request "$@")" \
     --release-command "sh -c 'scancel --me --name \"\$TIDEOVER_NODE_ID\"'" "$@"

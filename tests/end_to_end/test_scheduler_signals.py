@@ -1,4 +1,4 @@
-"""A scheduler's SIGUSR1 or SIGUSR2 never ends a job without a save (OPS-42)."""
+"""SIGHUP, or a scheduler's SIGUSR1 or SIGUSR2, never ends a job without a save (OPS-42, KB-25)."""
 
 import signal
 
@@ -8,6 +8,7 @@ from tests.harness.builds import build_model
 from tests.harness.commands import poll_until, send_signal
 from tests.harness.model import WAIT_FOR_GATE
 from tests.harness.operations import read_messages
+from tideover.protocol.history import NoticeReceived
 
 OPTIONS = ("--checkpoint-interval", "5m")
 
@@ -19,7 +20,8 @@ def write_gated_program(job):
 
 
 @pytest.mark.parametrize(
-    ("signal_number", "reaches_all"), [(signal.SIGUSR1, False), (signal.SIGUSR2, True)]
+    ("signal_number", "reaches_all"),
+    [(signal.SIGUSR1, False), (signal.SIGUSR2, True), (signal.SIGHUP, True)],
 )
 def test_launcher_saves_and_stops(job, signal_number, reaches_all):
     expected = write_gated_program(job)
@@ -47,7 +49,7 @@ def test_launcher_saves_a_compiled_model_after_a_signal_to_all_processes(job):
     job.assert_output(job.start_model(), expected)
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGUSR1, signal.SIGUSR2])
+@pytest.mark.parametrize("signal_number", [signal.SIGUSR1, signal.SIGUSR2, signal.SIGHUP])
 def test_agents_save_to_the_store(job, signal_number):
     write_gated_program(job)
     agents = [job.start_model_agent(*OPTIONS, "--notice", "60s") for _ in range(2)]
@@ -61,3 +63,18 @@ def test_agents_save_to_the_store(job, signal_number):
 
     poll_until(lambda: is_saved() or all(agent.has_exited() for agent in agents))
     assert is_saved(), read_messages(agents)
+
+
+def test_scheduler_notice_has_its_own_length_and_nohup_ignores_sighup(job):
+    """READ-1. A SIGHUP that counted would have set the earlier deadline, which stays."""
+    write_gated_program(job)
+    options = (*OPTIONS, "--nodes", 1, "--notice", "10m", "--scheduler-notice", "14m")
+    agent = job.start_agent(*options, *job.list_model_arguments(), prefix=["nohup"])
+    job.wait_for_step(31)
+
+    for signal_number, count in ((signal.SIGHUP, 0), (signal.SIGUSR1, 1), (signal.SIGTERM, 2)):
+        agent.process.send_signal(signal_number)
+        if count:
+            job.wait_for_events(NoticeReceived, count)
+
+    assert [item.notice_seconds for item in job.read_events(NoticeReceived)] == [840, 600]

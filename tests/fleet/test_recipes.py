@@ -66,3 +66,11 @@ def test_google_request_passes_its_names_to_the_agent(run_recipe, start_metadata
     host = server.url.removeprefix("http://")
     _, calls = run_recipe("gcp-startup.sh", {"systemd-run": ""}, GCE_METADATA_HOST=host)
     assert "tideover agent --node-id a --run-id 2 " in calls[-1]
+
+
+def test_slurm_node_announces_its_time_limit_early_enough_for_an_upload(run_recipe):
+    """READ-1. 64 nodes of 40 GB need 256 s at 10 GB/s, and Slurm signals up to 60 s early."""
+    stubs = {"tideover": "echo $TIDEOVER_SCHEDULER_NOTICE >>calls"}
+    _, calls = run_recipe("slurm-node.sbatch", stubs, TIDEOVER_STORE="store", TIDEOVER_JOB="heat")
+    lead_seconds = int((RECIPES / "slurm-node.sbatch").read_text().split("USR1@")[1].split()[0])
+    assert 3 * 256 < int(calls[-1].removesuffix("s")) <= lead_seconds

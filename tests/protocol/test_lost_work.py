@@ -67,7 +67,7 @@ def test_request_waits_for_a_slow_repeat_of_the_communication_calls():
     seconds = run_until_cut(
         job, lambda time: {"step": COMMITTED_STEP, "call_count": int(10 * time)}
     )
-    assert 12 <= seconds < 15
+    assert 11.5 < seconds < 12.5
 
 
 def test_request_waits_for_declared_steps_however_long_they_take():

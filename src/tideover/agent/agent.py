@@ -29,7 +29,7 @@ from tideover.agent.logs.reporting import Reporter, StandaloneReporter, Supervis
 from tideover.agent.progress import STORE_REJECTION, ProgressClock
 from tideover.agent.resources import NodeResources
 from tideover.agent.sandboxes.instances import Instances
-from tideover.agent.settings import NodeSettings
+from tideover.agent.settings import NodeSettings, get_notice_seconds
 from tideover.agent.startup.store_identity import has_nonce
 from tideover.agent.store_access import StoreAccess
 from tideover.connections import requests
@@ -183,8 +183,8 @@ class Agent:
                 max_loss_seconds=settings.parameters.max_loss_seconds,
             )
         )
-        notice = events.Noticed(settings.notice_seconds)
         for signal_number in NOTICE_SIGNALS:
+            notice = events.Noticed(get_notice_seconds(settings, signal_number))
             self._loop.add_signal_handler(signal_number, self._submit, notice)
         self._loop.add_signal_handler(signal.SIGINT, self._request_stop)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [*NOTICE_SIGNALS, signal.SIGINT])

@@ -10,6 +10,7 @@ from tideover.archive.migration.options import MigrationOptions
 from tideover.protocol.parameters import Parameters
 from tideover.protocol.records import ReductionOrder
 from tideover.support.checks import Check
+from tideover.support.notice_signals import SCHEDULER_SIGNALS
 
 
 class NoticeSettings(msgspec.Struct, frozen=True, kw_only=True):
@@ -94,6 +95,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     listen_port: int = 0
     advertised_host: str = "127.0.0.1"
     notice_seconds: float = 120.0
+    scheduler_notice_seconds: float | None = None
     work_directory: str
     cache_memory_bytes: int | None = None
     cache_directory: str | None = None
@@ -142,3 +144,10 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     def output_location(self) -> str:
         """Where the store holds the job's output files."""
         return f"{self.job_location}/output/"
+
+
+def get_notice_seconds(settings: NodeSettings, signal_number: int) -> float:
+    """Return the time from the signal until the end of the node."""
+    if signal_number in SCHEDULER_SIGNALS and settings.scheduler_notice_seconds is not None:
+        return settings.scheduler_notice_seconds
+    return settings.notice_seconds

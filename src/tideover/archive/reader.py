@@ -67,15 +67,22 @@ class StoredJob:
             return []
         return [commit for commit in tail.commits if commit.level == "store"]
 
-    def _list_readable_commits(self) -> list[Commit]:
-        """Return those at a step boundary, and without `job.run` the one after the ranks' exit."""
+    def _list_readable_commits(self, *, accepts_any_cut: bool = False) -> list[Commit]:
+        """Return those at a step boundary, and without `job.run` the one after the ranks' exit.
+
+        With `accepts_any_cut`, a job without `job.run` needs no boundary after its ranks' launch.
+        """
         tail = self._log.read_tail()
         commits = list(
             filter(self._has_ranks, map(self._read_commit, self.list_retained_commits()))
         )
         newer_commits = filter(self._has_ranks, tail.commits if tail else ())
         if all(item.stage == "collectives" for item in (*commits, *newer_commits)):
-            return [item for item in commits if item.is_final or item.is_boundary]
+            return [
+                item
+                for item in commits
+                if item.is_final or item.is_boundary or (accepts_any_cut and item.cut_number > 1)
+            ]
         return [item for item in commits if item.is_boundary and item.stage in ("steps", "return")]
 
     def _has_ranks(self, commit: Commit) -> bool:
@@ -105,9 +112,11 @@ class StoredJob:
                 return commit
         raise CorruptDataError(f"record {item.index} lacks the checkpoint of step {item.step}")
 
-    def open_checkpoint(self, step: int | None = None) -> "CheckpointReader":
+    def open_checkpoint(
+        self, step: int | None = None, *, accepts_any_cut: bool = False
+    ) -> "CheckpointReader":
         """Return the store checkpoint of `step`, or else the newest."""
-        commits = self._list_readable_commits()
+        commits = self._list_readable_commits(accepts_any_cut=accepts_any_cut)
         if not commits:
             raise ConfigurationError(
                 f"the job {self.name!r} has no checkpoint in the store that is at a step boundary; "
@@ -129,15 +138,19 @@ class StoredJob:
         return CheckpointReader(self, self._read_commit(commits[checkpoint_id]))
 
     def read_checkpoint(
-        self, step: int | None, read: "Callable[[CheckpointReader], Result]"
+        self,
+        step: int | None,
+        read: "Callable[[CheckpointReader], Result]",
+        *,
+        accepts_any_cut: bool = False,
     ) -> Result:
         """Call `read`. Without `step`, repeat it if the job deletes the checkpoint meanwhile."""
         for _ in range(MAX_ATTEMPT_COUNT - 1 if step is None else 0):
             try:
-                return self.open_checkpoint().call_reader(read)
+                return self.open_checkpoint(accepts_any_cut=accepts_any_cut).call_reader(read)
             except RetiredCheckpointError:
                 continue
-        return self.open_checkpoint(step).call_reader(read)
+        return self.open_checkpoint(step, accepts_any_cut=accepts_any_cut).call_reader(read)
 
 
 class CheckpointReader:

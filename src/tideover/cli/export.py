@@ -122,4 +122,4 @@ def export_job(
             export_files(checkpoint, directory, report_progress)
         return directory
 
-    print(stored_job.read_checkpoint(step, write_files))
+    print(stored_job.read_checkpoint(step, write_files, accepts_any_cut=True))

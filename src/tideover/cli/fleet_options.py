@@ -55,6 +55,15 @@ MetadataUrlOption = Annotated[
         "URL", parse_metadata_url, "The address of --notice-source.", show_default="the cloud's"
     ),
 ]
+SchedulerNoticeOption = Annotated[
+    float | None,
+    create_option(
+        "DURATION",
+        units.parse_duration,
+        "From a scheduler's SIGUSR1 or SIGUSR2 until the end of the node.",
+        show_default="--notice",
+    ),
+]
 PreemptionNoticeOption = Annotated[
     float,
     create_option(

@@ -34,7 +34,7 @@ from tideover.launcher.helper_process import connect_to_launcher
 from tideover.support.libc import adopt_orphans
 from tideover.support.notice_signals import NOTICE_SIGNALS
 
-_HANDLED_SIGNALS = (signal.SIGCHLD, signal.SIGHUP, signal.SIGINT, *NOTICE_SIGNALS)
+_HANDLED_SIGNALS = (signal.SIGCHLD, signal.SIGINT, *NOTICE_SIGNALS)
 
 
 class ForkServer:

@@ -89,6 +89,6 @@ async def serve(control: socket.socket, settings: ServerSettings) -> None:
 
 if __name__ == "__main__":
     # A batch system signals every process, and the final save still needs the server.
-    for signal_number in (signal.SIGHUP, signal.SIGINT, *NOTICE_SIGNALS):
+    for signal_number in (signal.SIGINT, *NOTICE_SIGNALS):
         signal.signal(signal_number, signal.SIG_IGN)
     asyncio.run(serve(*connect_to_launcher(ServerSettings)))

@@ -4,7 +4,9 @@ import signal
 
 # Grid Engine's -notify, LSF's run limit and Slurm's --signal send these before they end a job.
 SCHEDULER_SIGNALS = (signal.SIGUSR1, signal.SIGUSR2)
-NOTICE_SIGNALS = (signal.SIGTERM, *SCHEDULER_SIGNALS)
+# `nohup` ignores SIGHUP so that a job outlives its terminal. Child processes inherit that.
+_HANGUP_SIGNALS = () if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN else (signal.SIGHUP,)
+NOTICE_SIGNALS = (signal.SIGTERM, *_HANGUP_SIGNALS, *SCHEDULER_SIGNALS)
 
 
 def ignore_scheduler_signals() -> None:

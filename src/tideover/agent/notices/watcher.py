@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import signal
 import time
 from collections.abc import AsyncIterator
 
@@ -10,7 +11,7 @@ import aiohttp
 
 from tideover.agent.context import NodeContext
 from tideover.agent.notices.sources import SOURCE_ERRORS, SOURCES, NoticeSource
-from tideover.agent.settings import NoticeSettings
+from tideover.agent.settings import NoticeSettings, get_notice_seconds
 from tideover.errors import ConfigurationError
 from tideover.protocol import events, history
 from tideover.support.notice_signals import NOTICE_SIGNALS
@@ -54,16 +55,18 @@ class NoticeWatcher:
     async def run(self) -> None:
         """Poll until cancelled. This replaces the running agent's handlers of notices."""
         for signal_number in NOTICE_SIGNALS:
-            asyncio.get_running_loop().add_signal_handler(signal_number, self.handle_signal)
+            asyncio.get_running_loop().add_signal_handler(
+                signal_number, self.handle_signal, signal_number
+            )
         while True:
             await self.poll()
             await wait_for_tick(POLL_SECONDS)
 
-    def handle_signal(self) -> None:
+    def handle_signal(self, signal_number: int = signal.SIGTERM) -> None:
         """The shutdown at the source's deadline sends SIGTERM, which must not extend it."""
         self._has_signal = True
-        seconds = min(self._context.settings.notice_seconds, self._get_remaining_seconds())
-        self._context.submit(events.Noticed(seconds))
+        seconds = get_notice_seconds(self._context.settings, signal_number)
+        self._context.submit(events.Noticed(min(seconds, self._get_remaining_seconds())))
 
     async def poll(self) -> None:
         """Read the source once."""

@@ -41,10 +41,9 @@ class LostWorkTracker:
     _held_loss: tuple[str, LostWork] | None = None
     _revoked_ids: set[str] = field(default_factory=set)
     _repeat_seconds: float = 0.0
-    _repeat_call_count: int = 0
-    _advanced_seconds: float = 0.0  # `_repeat_seconds` at the last rise of the steps or the calls.
+    # The counts of the steps and of the calls, each with `_repeat_seconds` at its last change.
+    _last_changes: dict[str, tuple[int, float]] = field(default_factory=dict)
     _repeated_at: Epoch | None = None
-    _job_step: int = 0
     _updated_at: float | None = None
 
     def __post_init__(self) -> None:
@@ -167,8 +166,7 @@ class LostWorkTracker:
         self.state = LostWork(epoch, seconds, call_count, self.state.lapsed_step, NO_EPOCH)
 
     def _restart_repeat(self) -> None:
-        self._repeat_seconds = self._advanced_seconds = 0.0
-        self._repeat_call_count, self._repeated_at = 0, None
+        self._repeat_seconds, self._last_changes, self._repeated_at = 0.0, {}, None
 
     def _list_running_samples(self) -> list[Progress]:
         """Return the samples if the ranks run, and no step of `job.run` remains to be reached."""
@@ -182,13 +180,16 @@ class LostWorkTracker:
 
     def _has_repeat_ended(self, call_count: int) -> bool:
         state, step = self.state, self._map.get_job_step()
-        lacks_steps, lacks_calls = step < self.required_step, call_count < state.call_count
-        if (lacks_steps and step != self._job_step) or (
-            lacks_calls and call_count != self._repeat_call_count
+        missing_step_count = max(0, self.required_step - step)
+        # The calls include the collectives, which the program may no longer make.
+        collective_call_count = missing_step_count * self._environment.parameters.group_size
+        factor = MIN_REPEAT_FACTOR
+        for name, count, is_behind in (
+            ("steps", step, missing_step_count > 0),
+            ("calls", call_count, call_count + collective_call_count < state.call_count),
         ):
-            self._advanced_seconds = self._repeat_seconds
-        self._job_step, self._repeat_call_count = step, call_count
-        is_advancing = self._repeat_seconds - self._advanced_seconds < state.seconds
-        is_behind = (lacks_steps or lacks_calls) and is_advancing
-        factor = MAX_REPEAT_FACTOR if is_behind else MIN_REPEAT_FACTOR
+            if name not in self._last_changes or self._last_changes[name][0] != count:
+                self._last_changes[name] = count, self._repeat_seconds
+            if is_behind and self._repeat_seconds - self._last_changes[name][1] < state.seconds:
+                factor = MAX_REPEAT_FACTOR
         return self._repeat_seconds >= factor * state.seconds
