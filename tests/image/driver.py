@@ -61,6 +61,7 @@ class Plan:
         has_file_server: Whether the ranks start on a FUSE mount, instead of in /dev/shm.
         directory_descriptor: Set by the driver. Through it `directory` is writable in a sandbox.
         has_user_namespace: Whether the driver runs as a user without capabilities.
+        descriptor_limit: The node's `ulimit -n`, or None for that of the tests.
     """
 
     commands: list[list[str]]
@@ -76,6 +77,7 @@ class Plan:
     prepare_capture: Callable | None = None
     in_place_share: float = 0.8
     change_memory: Callable | None = None
+    descriptor_limit: int | None = None
     directory_descriptor: int = -1
 
     @property
@@ -109,6 +111,8 @@ def run_plan(plan):
     command = [sys.executable, "-m", "tests.image.driver"]
     if plan.has_user_namespace and os.geteuid() == 0:
         command = ["unshare", "--user", "--map-user=1000", "--map-group=1000", *command]
+    if plan.descriptor_limit:
+        command = ["prlimit", f"--nofile={plan.descriptor_limit}", *command]
     output = subprocess.check_output(
         command, input=pickle.dumps(plan), cwd=PROGRAM_DIRECTORY.parents[2]
     )

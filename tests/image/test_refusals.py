@@ -17,8 +17,10 @@ from tideover.image.descriptors import event_counters
 from tideover.image.descriptors.base import OpenDescription
 from tideover.image.descriptors.kinds import classify_description
 from tideover.support import procfs
-from tideover.support.address_space import get_first_runtime_descriptor
+from tideover.support.address_space import RUNTIME_ADDRESSES
 from tideover.support.architecture import IS_AARCH64, MACHINE
+from tideover.support.libc import PAGE_SIZE
+from tideover.tracing.batch import CONTROL_ADDRESSES
 
 needs_sandbox = pytest.mark.usefixtures("kernel_support")
 
@@ -67,11 +69,19 @@ def test_capture_names_the_rank_and_the_refused_object(tmp_path):
 
 
 @needs_sandbox
-@pytest.mark.parametrize("offset", [-1, 5])
-def test_descriptor_among_those_of_the_runtime_is_refused(tmp_path, offset):
-    number = get_first_runtime_descriptor() + offset
-    error = run_plan(corpus.create_plan([f"descriptors duplicate {number}"], tmp_path)).error
-    assert f"has descriptor {number}, at or above the runtime's limit" in error
+@pytest.mark.parametrize(
+    "address",
+    [
+        RUNTIME_ADDRESSES.start - PAGE_SIZE,
+        RUNTIME_ADDRESSES.start + (600 << 30),
+        CONTROL_ADDRESSES.start,
+        RUNTIME_ADDRESSES.stop - PAGE_SIZE,
+    ],
+    ids=hex,
+)
+def test_mapping_in_the_addresses_of_the_runtime_is_refused(tmp_path, address):
+    error = run_plan(corpus.create_plan([f"states fixed_mapping {address}"], tmp_path)).error
+    assert error.startswith("ProgramError: ") and "in the runtime's addresses" in error
 
 
 def change_mapped_file(plan, metadata):

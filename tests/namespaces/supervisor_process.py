@@ -71,7 +71,7 @@ class Requests:
     def freeze(self, timeout_seconds=FREEZE_TIMEOUT_SECONDS):
         """Return each thread's context, by pid and tid. Each runs a call, as in a capture."""
         self._processes = self.tracer.freeze(timeout_seconds)
-        answers = query_processes(self._processes.values(), self._context.first_runtime_descriptor)
+        answers = query_processes(self._processes.values())
         self.tracer.save_state(self.sandbox.saved_directories, answers, ())
         return {
             pid: {tid: thread.save_context() for tid, thread in process.threads.items()}

@@ -5,7 +5,7 @@ import resource
 
 from tideover.image import arch
 from tideover.image.errors import RestoreError
-from tideover.image.records import Attributes
+from tideover.image.records import Attributes, ProcessState
 from tideover.image.state import InspectedProcess, Inspection, Restoration
 from tideover.support import procfs
 from tideover.support.libc import Call
@@ -13,6 +13,8 @@ from tideover.tracing.stopped import StoppedProcess
 
 _PR_SET_DUMPABLE, _PR_SET_CHILD_SUBREAPER, _PR_SET_THP_DISABLE = 4, 36, 41
 _LIMIT_COUNT = 16
+# An earlier release's image may have left the engine no room. With fewer, it gets the node's limit.
+_ENGINE_DESCRIPTOR_COUNT = 512
 
 
 def save_attributes(inspected: InspectedProcess, inspection: Inspection) -> Attributes:
@@ -34,6 +36,14 @@ def _read_oom_adjustment(pid: int) -> int:
     return int(procfs.read_file(f"/proc/{pid}/oom_score_adj"))
 
 
+def raise_soft_limits(process: StoppedProcess) -> None:
+    """The program may have raised its soft limits, so its restore needs the hard ones."""
+    for index in range(_LIMIT_COUNT):
+        soft_limit, hard_limit = resource.prlimit(process.pid, index)
+        if soft_limit != hard_limit and index != resource.RLIMIT_STACK:
+            resource.prlimit(process.pid, index, (hard_limit, hard_limit))
+
+
 def restore_attributes(
     process: StoppedProcess, attributes: Attributes, restoration: Restoration
 ) -> None:
@@ -52,11 +62,15 @@ def restore_attributes(
         procfs.write_file(f"/proc/{process.pid}/oom_score_adj", str(adjustment))
 
 
-def restore_restrictions(process: StoppedProcess, attributes: Attributes) -> None:
+def restore_restrictions(process: StoppedProcess, state: ProcessState) -> None:
     """Call last, since the restore itself may exceed the limits. This node's hard limits apply."""
+    attributes = state.attributes
     for index, limits in enumerate(attributes.limits):
         node_limit = resource.prlimit(process.pid, index)[1]
         soft_limit, hard_limit = (min(limit, node_limit, key=_order_limit) for limit in limits)
+        is_unchecked = index == resource.RLIMIT_NOFILE and state.runtime_descriptor_count is None
+        if is_unchecked and hard_limit - len(state.descriptors) < _ENGINE_DESCRIPTOR_COUNT:
+            hard_limit = node_limit
         resource.prlimit(process.pid, index, (soft_limit, hard_limit))
     if not attributes.is_dumpable:
         process.leader.run_system_call(Call.PRCTL, _PR_SET_DUMPABLE, 0)

@@ -9,6 +9,7 @@ from tideover.image import arch, system_v
 from tideover.image.attributes import save_attributes
 from tideover.image.contents import PagePlan, open_descriptor
 from tideover.image.context import ImageContext
+from tideover.image.descriptor_budget import check_descriptor_budget
 from tideover.image.descriptors.table import save_descriptors
 from tideover.image.directories import save_directories
 from tideover.image.files import FileTable
@@ -101,7 +102,7 @@ def inspect_trees(context: ImageContext, stopped: Mapping[int, StoppedProcess]) 
         ProgramError: A process has a kind of object that no image holds.
     """
     pages = PagePlan(len(context.root_pids))
-    answers = query_processes(stopped.values(), context.first_runtime_descriptor)
+    answers = query_processes(stopped.values())
     undumpable = [process for pid, process in stopped.items() if not answers[pid].is_dumpable]
     with make_dumpable(undumpable):
         image, mapped_paths = _describe_trees(context, stopped, answers, pages)
@@ -129,6 +130,7 @@ def _describe_trees(
             tables[inspected.pid],
             save_signals(inspected),
             save_attributes(inspected, inspection),
+            inspected.answers.runtime_descriptor_count,
         )
         for inspected in live_processes
     }
@@ -148,4 +150,5 @@ def _describe_trees(
         tracer_state=b"",
         clocks=Clocks(*map(time.clock_gettime_ns, _SAVED_CLOCKS)),
     )
+    check_descriptor_budget(image, {item.pid: item.label for item in live_processes})
     return image, spaces.list_paths()

@@ -17,6 +17,7 @@ from tideover.image.contents import (
     open_file_source,
 )
 from tideover.image.context import ImageContext
+from tideover.image.descriptor_holders import hold_descriptors
 from tideover.image.errors import RestoreError
 from tideover.image.records import File, HostFile, MountFile, SavedFile
 from tideover.image.sections import PageSections
@@ -29,7 +30,6 @@ _MEMORY_FILE_PREFIX = b"/memfd:"
 _MFD_CLOEXEC, _MFD_ALLOW_SEALING = 1, 2
 _F_ADD_SEALS, _F_GET_SEALS, _F_SEAL_FUTURE_WRITE = 1033, 1034, 0x10  # Not in every Python build.
 _DIGEST_BLOCK_BYTES = 1 << 18
-_MAX_SHARED_DESCRIPTOR_COUNT = 512
 
 InodeKey = tuple[int, int]  # Device and inode number.
 
@@ -188,13 +188,22 @@ def _get_memory_file_name(path: bytes) -> bytes:
 
 
 class RestoredFiles(contextlib.ExitStack):
-    """Opens the `files` of an image. It holds those without a name until its exit."""
+    """Opens the `files` of an image. It holds those without a name until its exit.
 
-    def __init__(self, context: ImageContext, files: list[File], sections: PageSections) -> None:
+    Attributes:
+        batch_size: How many descriptors each part of the restore may have open at once.
+    """
+
+    def __init__(
+        self, context: ImageContext, files: list[File], sections: PageSections, batch_size: int
+    ) -> None:
         super().__init__()
-        self.files = files
+        self.files, self.batch_size = files, batch_size
+        self._unlinked_descriptors: dict[int, int] = {}
+        self.callback(self._close_unlinked_descriptors)
         self._context, self._sections = context, sections
         self._saved_paths: dict[int, bytes] = {}
+        self._holder_prefixes: list[bytes] = []
         self._shared_descriptors: dict[tuple[int, int], int] = {}
 
     def verify_host_files(self) -> None:
@@ -248,7 +257,7 @@ class RestoredFiles(contextlib.ExitStack):
         path = self.get_path(index)
         if flags & os.O_TMPFILE == os.O_TMPFILE:
             flags &= ~os.O_TMPFILE
-        if path.startswith(b"/proc/self/fd/"):
+        if path.startswith((b"/proc/self/fd/", *self._holder_prefixes)):
             flags &= ~os.O_NOFOLLOW
         try:
             return os.open(path, flags)
@@ -263,7 +272,7 @@ class RestoredFiles(contextlib.ExitStack):
         """Like `open_file`, but the description may be a shared one. `stack` closes any other."""
         if (descriptor := self._shared_descriptors.get((index, flags))) is None:
             descriptor = self.open_file(index, flags)
-            if flags != os.O_RDWR and len(self._shared_descriptors) < _MAX_SHARED_DESCRIPTOR_COUNT:
+            if flags != os.O_RDWR and len(self._shared_descriptors) < self.batch_size:
                 self._shared_descriptors[index, flags], stack = descriptor, self
             stack.callback(os.close, descriptor)
         return descriptor
@@ -289,7 +298,17 @@ class RestoredFiles(contextlib.ExitStack):
         os.ftruncate(descriptor, file.size)
         os.fchmod(descriptor, stat.S_IMODE(file.mode))
 
+    def _close_unlinked_descriptors(self) -> None:
+        while self._unlinked_descriptors:
+            os.close(self._unlinked_descriptors.popitem()[1])
+
     def _create_unlinked_file(self, index: int, file: SavedFile) -> None:
+        if len(self._unlinked_descriptors) >= self.batch_size:
+            prefix = self.enter_context(hold_descriptors(self._unlinked_descriptors.values()))
+            self._holder_prefixes.append(prefix)
+            for other_index, number in self._unlinked_descriptors.items():
+                self._saved_paths[other_index] = b"%s%d" % (prefix, number)
+            self._close_unlinked_descriptors()
         if file.directory is None:
             flags = _MFD_CLOEXEC | _MFD_ALLOW_SEALING
             descriptor = call_kernel(Call.MEMFD_CREATE, file.name, flags)
@@ -306,7 +325,8 @@ class RestoredFiles(contextlib.ExitStack):
             if file.seals and not file.seals & _F_SEAL_FUTURE_WRITE:
                 fcntl.fcntl(descriptor, _F_ADD_SEALS, file.seals)
             # A file that is open for writing could not be a process's executable.
-            holder = self.enter_context(open_descriptor(get_descriptor_path(descriptor), os.O_PATH))
+            holder = os.open(get_descriptor_path(descriptor), os.O_PATH)
         finally:
             os.close(descriptor)
+        self._unlinked_descriptors[index] = holder
         self._saved_paths[index] = get_descriptor_path(holder)

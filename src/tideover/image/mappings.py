@@ -8,20 +8,16 @@ from array import array
 from msgspec import structs
 
 from tideover.errors import RetryError
-from tideover.image.contents import (
-    Range,
-    find_shared_ranges,
-    open_protected_memory_source,
-)
+from tideover.image.contents import Range, open_protected_memory_source
 from tideover.image.errors import refuse_object
+from tideover.image.mapped_files import save_mapped_only_file
 from tideover.image.memory import SAVED_FLAGS
 from tideover.image.records import AddressSpace, MemoryArea, PageRun
+from tideover.image.runtime_mappings import RuntimeMappings, overlaps_runtime_addresses
 from tideover.image.state import InspectedProcess, Inspection
 from tideover.image.vdso import is_vdso_part, save_vdso
 from tideover.paging.kernel.process_scan import GUARD_PAGES
 from tideover.support import procfs
-from tideover.support.libc import PAGE_SIZE, Call
-from tideover.tracing.batch import CallBatch
 
 # The keys are VmFlags.
 _REFUSED_FLAGS = {
@@ -38,7 +34,8 @@ _REFUSED_FLAGS = {
 _ANONYMOUS_NAME_PREFIX = b"[anon:"
 # The fields of /proc/PID/stat that precede and follow `brk` in `struct prctl_mm_map`.
 _FIELDS_BEFORE_BREAK, _FIELDS_AFTER_BREAK = (26, 27, 45, 46, 47), (28, 48, 49, 50, 51)
-_BLOCK_BYTES = 1 << 30  # Of address space, for one read of the residency.
+# A restore maps its digests, job, section and table, and then the engine is attached again.
+_RESTORE_MAPPING_COUNT = 16
 
 _PageRanges = tuple[list[Range], list[Range]]  # Those that no file provides, and the guards.
 
@@ -50,6 +47,8 @@ class AddressSpaces:
         self._inspection, context = inspection, inspection.context
         self._former_mappings, context.mappings = context.mappings, {}
         self._file_indices: dict[tuple[int, int, bytes], int | None] = {}
+        self._runtime_mappings = RuntimeMappings()
+        self._max_mapping_count = int(procfs.read_file("/proc/sys/vm/max_map_count"))
 
     def list_paths(self) -> list[tuple[int, bytes]]:
         """Return the device and the name of each file that the described processes map."""
@@ -63,9 +62,15 @@ class AddressSpaces:
             inspected.answers.mapping_text.split(b"\n")[:-1],
             self._former_mappings,
         )
-        pairs = [former_mappings.get(line) or _parse_area(line, inspected.label) for line in lines]
+        if len(lines) + _RESTORE_MAPPING_COUNT > self._max_mapping_count:
+            raise RetryError(
+                f"{inspected.label} has {len(lines)} mappings, a restore needs"
+                f" {_RESTORE_MAPPING_COUNT} more, and vm.max_map_count is {self._max_mapping_count}"
+            )
+        pairs = [former_mappings.get(line) or self._parse_line(line, inspected) for line in lines]
         inspection.context.mappings.update(zip(lines, pairs, strict=True))
-        mappings, digest_count = [pair[0] for pair in pairs], len(inspection.context.file_digests)
+        mappings = [mapping for mapping, _ in pairs if not overlaps_runtime_addresses(mapping)]
+        digest_count = len(inspection.context.file_digests)
         auxiliary_vector = procfs.read_file(f"/proc/{pid}/auxv")
         vdso = save_vdso(
             inspected.process,
@@ -80,7 +85,7 @@ class AddressSpaces:
         areas = [
             self._save_area(mapping, template, ranges.get(index), inspected)
             for index, (mapping, template) in enumerate(pairs)
-            if mapping.start not in omitted_starts
+            if mapping.start not in omitted_starts and not overlaps_runtime_addresses(mapping)
         ]
         if len(inspection.context.file_digests) != digest_count:
             # A digest was read by path, so it is of the mapped file only if that keeps the path.
@@ -93,6 +98,14 @@ class AddressSpaces:
             *(int(inspected.stat_fields[index]) for index in _FIELDS_AFTER_BREAK),
         ]
         return AddressSpace(areas, vdso, bounds, auxiliary_vector, executable)
+
+    def _parse_line(
+        self, line: bytes, inspected: InspectedProcess
+    ) -> tuple[procfs.Mapping, MemoryArea]:
+        mapping, area = _parse_area(line, inspected.label)
+        if overlaps_runtime_addresses(mapping):
+            self._runtime_mappings.check_mapping(mapping, inspected.label)
+        return mapping, area
 
     def _save_area(
         self,
@@ -113,12 +126,9 @@ class AddressSpaces:
                     area.segment = mapping.inode
                     return area
                 area.file = self._file_indices[key] = inspection.files.add_mapped_file(mapping)
-            if area.file is None and area.is_shared:
-                area.file = _save_mapped_only_file(mapping, inspected, inspection)
-            elif area.file is None:  # It becomes anonymous memory.
-                area.offset = 0
-                area.pages = self._add_protected(inspected, [(mapping.start, mapping.end)])
-                return area
+            if area.file is None:
+                copied_ranges = ranges[0] if ranges else []
+                area.file = save_mapped_only_file(mapping, copied_ranges, inspected, inspection)
         if ranges:
             private_ranges, area.guards = ranges
             if area.protection & mmap.PROT_READ:
@@ -162,28 +172,3 @@ def _group_ranges(words: "array[int]") -> dict[int, _PageRanges]:
             groups[index] = [], []
         groups[index][kind == GUARD_PAGES].append((start, end))
     return groups
-
-
-def _save_mapped_only_file(
-    mapping: procfs.Mapping, inspected: InspectedProcess, inspection: Inspection
-) -> int:
-    """Read the file through `mapping`, since /proc/PID/map_files is closed to a user namespace."""
-    index, file = inspection.files.add_mapped_only_file(mapping)
-    shift, end = mapping.start - mapping.offset, mapping.offset + mapping.end - mapping.start
-    file.size = max(file.size, end)
-    source = functools.partial(open_protected_memory_source, inspected.pid)
-    for offset in range(mapping.offset, end, _BLOCK_BYTES):
-        page_count, batch = min(_BLOCK_BYTES, end - offset) // PAGE_SIZE, CallBatch()
-        address = batch.add_data(bytes(page_count))
-        batch.add_call(Call.MINCORE, offset + shift, page_count * PAGE_SIZE, address)
-        inspected.leader.run_batch(batch)
-        residency = bytearray(batch.get_data(address, page_count))
-        if not inspection.files.is_in_memory(mapping.device):
-            residency = bytearray(b"\1" * page_count)
-        for run in file.pages:  # Another mapping provides these.
-            first_page = (run.offset - offset) // PAGE_SIZE
-            first, last = max(first_page, 0), min(first_page + run.page_count, page_count)
-            residency[first : max(first, last)] = bytes(max(last - first, 0))
-        ranges = find_shared_ranges(bytes(residency), offset)
-        file.pages += inspection.pages.add_ranges(inspected.section, source, ranges, shift)
-    return index

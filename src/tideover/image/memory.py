@@ -1,5 +1,6 @@
 """Restores an address space: its mappings, their flags, and the kernel's bounds."""
 
+import itertools
 import mmap
 import os
 import struct
@@ -21,16 +22,20 @@ from tideover.tracing.stopped import StoppedProcess, StoppedThread
 _MAP_FLAGS = {"gd": 0x100, "nr": 0x4000}  # MAP_GROWSDOWN, MAP_NORESERVE
 _ADVICE = {"dc": 10, "dd": 16, "wf": 18, "sr": 2, "rr": 1}
 _OPTIONAL_ADVICE = {"hg": 14, "nh": 15, "mg": 12}  # A kernel can be built without these features.
-_MAY_WRITE, _LOCKED, _LOCKED_ON_FAULT = "mw", "lo", "lf"
-SAVED_FLAGS = {*_MAP_FLAGS, *_ADVICE, *_OPTIONAL_ADVICE, _MAY_WRITE, _LOCKED, _LOCKED_ON_FAULT}
+_MAY_WRITE, _LOCKED, _LOCKED_ON_FAULT, _ACCOUNTED, _UNRESERVED = "mw", "lo", "lf", "ac", "nr"
+SAVED_FLAGS = {
+    *(*_MAP_FLAGS, *_ADVICE, *_OPTIONAL_ADVICE),
+    *(_MAY_WRITE, _LOCKED, _LOCKED_ON_FAULT, _ACCOUNTED),
+}
 
 _MAP_FIXED, _SHM_RDONLY, _SHM_REMAP = 0x10, 0o10000, 0o40000
 _MADV_GUARD_INSTALL, _MPOL_DEFAULT = 102, 0
 _PR_SET_MM, _PR_SET_MM_MAP, _PR_SET_VMA = 35, 14, 0x53564D41
 _MEMORY_MAP = struct.Struct("11QQIi")
 _MAX_AUXILIARY_VECTOR_BYTES = 368  # What Linux 5.14 accepts.
-_READ_WRITE, _MAX_UNPROTECTED_BYTES = mmap.PROT_READ | mmap.PROT_WRITE, 16 << 20
-_MAX_OPEN_FILE_COUNT = 250
+_READ_WRITE = mmap.PROT_READ | mmap.PROT_WRITE
+# The kernel refuses one request for more than its memory and swap, but merges smaller ones.
+_MAX_REQUEST_BYTES = 1 << 30
 
 
 def map_address_space(
@@ -90,14 +95,17 @@ def replace_split_areas(
 
     The kernel does not extend a mapping that has been moved. Call once all areas are mapped.
     """
-    extended_areas = [
-        area
+    joined_addresses = {
+        area.start for previous, area in itertools.pairwise(areas) if _is_joined(previous, area)
+    }
+    inner_bounds = [
+        (area, bounds)
         for area in areas
-        if (kept := kept_ranges.get(area.start)) and kept[:2] != (area.start, area.end)
+        if (kept := kept_ranges.get(area.start))
+        and (bounds := {*kept[:2]} - ({area.start, area.end} - joined_addresses))
     ]
-    text = b"\n" + procfs.read_file(f"/proc/{process.pid}/maps") if extended_areas else b""
-    for area in extended_areas:
-        bounds = {*kept_ranges[area.start][:2]} - {area.start, area.end}
+    text = b"\n" + procfs.read_file(f"/proc/{process.pid}/maps") if inner_bounds else b""
+    for area, bounds in inner_bounds:
         if any(b"\n%08x-" % bound in text for bound in bounds):
             del kept_ranges[area.start]
             _add_map_call(batch := CallBatch(), area, (area.start, area.end), -1)
@@ -105,19 +113,33 @@ def replace_split_areas(
             process.leader.run_batch(batch)
 
 
-def is_mapped_writable(area: MemoryArea) -> bool:
-    """Return whether a process can write its pages of `area`, until `add_final_calls`.
+def _is_joined(first: MemoryArea, second: MemoryArea) -> bool:
+    """Return whether only their protection separates two areas, as after an mprotect(2)."""
+    return (
+        first.end == second.start
+        and first.protection != second.protection
+        and (first.flags, first.name) == (second.flags, second.name)
+        and all(
+            area.file is None and _get_initial_protection(area) == _READ_WRITE
+            for area in (first, second)
+        )
+    )
 
-    A large area keeps its protection, since the kernel may refuse to commit its size.
+
+def _get_initial_protection(area: MemoryArea) -> int:
+    """Return the protection of `area` until `add_final_calls`.
+
+    An area that has been writable is so again. It then shares the kernel's accounting and reverse
+    mapping with its neighbours, without which they could never merge again.
     """
-    is_small = bool(area.pages) and area.end - area.start <= _MAX_UNPROTECTED_BYTES
-    return is_small or area.protection & _READ_WRITE == _READ_WRITE
+    was_writable = bool(area.pages) or _ACCOUNTED in area.flags
+    return _READ_WRITE if was_writable and not area.is_shared else area.protection
 
 
 def add_final_calls(batch: CallBatch, space: AddressSpace) -> None:
     """Protect and lock the areas, once their pages are written."""
     for area in space.areas:
-        if area.pages and area.protection != _READ_WRITE:
+        if area.protection != _get_initial_protection(area):
             batch.add_call(Call.MPROTECT, area.start, area.end - area.start, area.protection)
         if _LOCKED in area.flags:
             is_lazy = _LOCKED_ON_FAULT in area.flags or not area.protection
@@ -130,9 +152,13 @@ def _add_map_call(batch: CallBatch, area: MemoryArea, part: Range, descriptor: i
         flags |= _MAP_FLAGS.get(flag, 0)
     # The kernel ignores MAP_DENYWRITE, with which the seccomp filter does not stop the call.
     flags |= mmap.MAP_ANONYMOUS if descriptor < 0 else mmap.MAP_DENYWRITE
-    start, end = part
-    protection = _READ_WRITE if area.pages and is_mapped_writable(area) else area.protection
-    batch.add_call(Call.MMAP, start, end - start, protection, flags, descriptor, area.offset)
+    (start, end), protection = part, _get_initial_protection(area)
+    is_accounted = protection & mmap.PROT_WRITE and not area.is_shared
+    step = _MAX_REQUEST_BYTES if is_accounted and _UNRESERVED not in area.flags else end - start
+    for address in range(start, end, step):
+        size, offset = min(step, end - address), area.offset + address - area.start
+        offset = 0 if descriptor < 0 else offset
+        batch.add_call(Call.MMAP, address, size, protection, flags, descriptor, offset)
 
 
 def _list_attachments(
@@ -167,8 +193,8 @@ def _map_files(leader: StoppedThread, areas: list[MemoryArea], restoration: Rest
             is_writable = area.is_shared and _MAY_WRITE in area.flags
             areas_by_source[area.file, os.O_RDWR if is_writable else os.O_RDONLY].append(area)
     sources = list(areas_by_source)
-    for first in range(0, len(sources), _MAX_OPEN_FILE_COUNT):
-        restoration.pass_files(leader, part := sources[first : first + _MAX_OPEN_FILE_COUNT])
+    for first in range(0, len(sources), batch_size := restoration.files.batch_size):
+        restoration.pass_files(leader, part := sources[first : first + batch_size])
         batch = restoration.calls.get_batch(leader)
         for number, source in enumerate(part):
             for area in areas_by_source[source]:

@@ -10,8 +10,7 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from tideover.errors import CorruptDataError
-from tideover.image.contents import Range, list_gaps, open_descriptor
-from tideover.image.memory import is_mapped_writable
+from tideover.image.contents import Range, list_gaps
 from tideover.image.records import Image, MemoryArea, PageRun, SavedFile
 from tideover.image.retention import DIGEST_ADDRESSES, KeptRange
 from tideover.image.state import Restoration
@@ -52,18 +51,10 @@ def iterate_indirect_runs(image: Image) -> Iterator[PageRun]:
         yield from segment.pages
     for state in (process.state for process in image.processes if process.state):
         yield from state.address_space.vdso.pages
-        for area in state.address_space.areas:
-            yield from () if is_mapped_writable(area) else area.pages
 
 
 def restore_pages(spaces: Sequence[MappedSpace], restoration: Restoration) -> int:
     """Return how many pages of the kept ranges had their content already."""
-    for process, areas, _ in spaces:
-        # A tracer may write any private page through this file, whatever its protection.
-        with open_descriptor(f"/proc/{process.pid}/mem", os.O_WRONLY) as descriptor:
-            for area in areas:
-                if area.pages and not is_mapped_writable(area):
-                    restoration.sections.write_runs(descriptor, area.pages, area.file is not None)
     writers = [_ProcessWriter(space, restoration) for space in spaces]
     # The cores are shared in proportion to the pages, and a thread needs a few claims to gain.
     share = sum(writer.page_count for writer in writers) // len(os.sched_getaffinity(0))
@@ -96,7 +87,7 @@ class _ProcessWriter:
         self._space, self._sections = space, restoration.sections
         self._calls = restoration.calls
         self._runs, self.page_count, self.kept_count = bytearray(), 0, 0
-        areas = [area for area in space.areas if area.pages and is_mapped_writable(area)]
+        areas = [area for area in space.areas if area.pages]
         first_run = areas[0].pages[0] if areas else PageRun(0, 0, 0, 0)
         self._section, self._reader = first_run.section, self._sections.get_reader(first_run)
         for area in areas:

@@ -152,8 +152,11 @@ class EpollTarget(Record):
 
 
 class Epoll(Record, tag="epoll"):
+    """The last `ready_count` of `targets` are ready, and in the order of their events."""
+
     targets: list[EpollTarget]
     has_events: bool
+    ready_count: int = 0
 
 
 DescriptionState = (
@@ -280,11 +283,14 @@ class Attributes(Record):
 
 
 class ProcessState(Record):
+    """`runtime_descriptor_count` is what the engine had besides `descriptors`, if it is known."""
+
     threads: list[Thread]
     address_space: AddressSpace
     descriptors: list[Descriptor]
     signals: Signals
     attributes: Attributes
+    runtime_descriptor_count: int | None = None
 
 
 class Process(Record):
@@ -312,7 +318,11 @@ class SharedSegment(SystemVObject):
 
 
 class SemaphoreSet(SystemVObject):
+    """`pids` has the last process that changed each value. `has_operation_time` is `sem_otime`."""
+
     values: bytes
+    pids: list[int] = []
+    has_operation_time: bool = False
 
 
 class MessageQueue(SystemVObject):

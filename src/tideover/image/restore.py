@@ -2,10 +2,11 @@
 
 from tideover.filesystem.references import finish_restore
 from tideover.image import arch, system_v
-from tideover.image.attributes import restore_attributes, restore_restrictions
+from tideover.image.attributes import raise_soft_limits, restore_attributes, restore_restrictions
 from tideover.image.call_queue import CallQueue
 from tideover.image.context import ImageContext
-from tideover.image.descriptors.table import restore_descriptors
+from tideover.image.descriptor_budget import compute_batch_size
+from tideover.image.descriptors.installation import restore_descriptors
 from tideover.image.directories import restore_directories
 from tideover.image.errors import RestoreError
 from tideover.image.files import RestoredFiles
@@ -36,8 +37,8 @@ def restore_trees(
     if image.architecture != arch.ARCHITECTURE:
         raise RestoreError(f"the image is for {image.architecture}, not for {arch.ARCHITECTURE}")
     with (
-        RestoredFiles(context, image.files, sections) as files,
-        CallQueue(context.first_runtime_descriptor) as calls,
+        RestoredFiles(context, image.files, sections, compute_batch_size(image)) as files,
+        CallQueue() as calls,
     ):
         files.verify_host_files()
         processes = _restore_image(Restoration(context, image, sections, files, calls))
@@ -45,7 +46,7 @@ def restore_trees(
         finish_restore()
     context.tracer.restore_state(image.tracer_state, context.saved_directories[-1])
     for process, state in processes:
-        restore_restrictions(process, state.attributes)
+        restore_restrictions(process, state)
     write_last_pid(image.last_pid)
     return image.root_pids
 
@@ -53,11 +54,13 @@ def restore_trees(
 def _restore_image(restoration: Restoration) -> list[tuple[StoppedProcess, ProcessState]]:
     image, calls = restoration.image, restoration.calls
     restoration.sections.request_runs(iterate_indirect_runs(image))
+    system_v.restore_objects(image.system_v, restoration.sections)
     created = restore_hierarchy(restoration)
     processes = [(created[item.pid], item.state) for item in image.processes if item.state]
     restore_directories(image.links, restoration.files)
-    system_v.restore_objects(image.system_v, restoration.sections)
-    calls.open_channels([process for process, _ in processes])
+    for process, _ in processes:
+        raise_soft_limits(process)
+    calls.open_channels([process for process, _ in processes], restoration.files.batch_size)
     _restore_memory(processes, restoration)
     system_v.remove_marked_segments(image.system_v)
     tables = [(process.leader, state.descriptors) for process, state in processes]

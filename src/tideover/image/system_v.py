@@ -3,12 +3,15 @@
 import contextlib
 import ctypes
 import functools
+import os
 import struct
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from typing import TypeVar
 
 from tideover.image.contents import PagePlan, ReadInto, find_shared_ranges
 from tideover.image.errors import RestoreError
+from tideover.image.hierarchy import write_last_pid
 from tideover.image.records import (
     MessageQueue,
     SemaphoreSet,
@@ -24,7 +27,9 @@ from tideover.support.libc import PAGE_SIZE, Call, call_kernel
 _Object = TypeVar("_Object", bound=SystemVObject)
 
 _IPC_PRIVATE, _IPC_CREAT, _IPC_EXCL, _IPC_NOWAIT = 0, 0o1000, 0o2000, 0o4000
-_IPC_RMID, _IPC_SET, _IPC_STAT, _GETALL, _SETALL = 0, 1, 2, 13, 17
+_IPC_RMID, _IPC_SET, _IPC_STAT, _GETPID, _GETALL, _SETVAL = 0, 1, 2, 11, 13, 16
+_SHM_NORESERVE = 0o10000  # Without it, a sparse segment must fit into the memory.
+_OPERATION = struct.Struct("Hhh")  # struct sembuf
 _MSG_COPY, _SHM_DEST, _PERMISSION_MASK = 0o40000, 0o1000, 0o777
 _QUEUE_STATUS_BYTES, _CAPACITY_OFFSET = 120, 88  # struct msqid64_ds and its msg_qbytes.
 _MESSAGE_TYPE_BYTES = 8
@@ -84,7 +89,8 @@ def _save_segment(row: dict[str, int], pages: PagePlan) -> SharedSegment:
 def _save_semaphores(row: dict[str, int]) -> SemaphoreSet:
     values = ctypes.create_string_buffer(2 * row["nsems"])
     call_kernel(Call.SEMCTL, row["semid"], 0, _GETALL, values)
-    return SemaphoreSet(row["semid"], row["key"], row["perms"], values.raw)
+    pids = [call_kernel(Call.SEMCTL, row["semid"], index, _GETPID) for index in range(row["nsems"])]
+    return SemaphoreSet(row["semid"], row["key"], row["perms"], values.raw, pids, row["otime"] != 0)
 
 
 def _save_queue(row: dict[str, int]) -> MessageQueue:
@@ -105,10 +111,13 @@ def _read_queue_status(identifier: int) -> "ctypes.Array[ctypes.c_char]":
 
 
 def restore_objects(objects: SystemVObjects, sections: PageSections) -> None:
-    """Create `objects` with their former ids. Call `remove_marked_segments` once all is mapped."""
+    """Create `objects` with their former ids, before any process of the image exists.
+
+    Call `remove_marked_segments` once all is mapped.
+    """
     _create_objects(
         objects.segments,
-        lambda item, key, flags: call_kernel(Call.SHMGET, key, item.size, flags),
+        lambda item, key, flags: call_kernel(Call.SHMGET, key, item.size, flags | _SHM_NORESERVE),
         lambda identifier: call_kernel(Call.SHMCTL, identifier, _IPC_RMID),
     )
     _create_objects(
@@ -125,8 +134,7 @@ def restore_objects(objects: SystemVObjects, sections: PageSections) -> None:
         with _attach_segment(segment.identifier, segment.size) as (_, memory):
             for offset, data in sections.iterate_data(segment.pages):
                 memory[offset : offset + len(data)] = data
-    for semaphores in objects.semaphore_sets:
-        call_kernel(Call.SEMCTL, semaphores.identifier, 0, _SETALL, semaphores.values)
+    _restore_semaphores(objects.semaphore_sets)
     for queue in objects.queues:
         for message in queue.messages:
             size = len(message) - _MESSAGE_TYPE_BYTES
@@ -134,6 +142,37 @@ def restore_objects(objects: SystemVObjects, sections: PageSections) -> None:
         status = _read_queue_status(queue.identifier)
         struct.pack_into("Q", status, _CAPACITY_OFFSET, queue.capacity)
         call_kernel(Call.MSGCTL, queue.identifier, _IPC_SET, status)
+
+
+def _restore_semaphores(semaphore_sets: list[SemaphoreSet]) -> None:
+    """The kernel records who sets a value, so a temporary process with the former pid does."""
+    indices_by_pid: dict[int, list[tuple[SemaphoreSet, int]]] = defaultdict(list)
+    for item in semaphore_sets:
+        for index, pid in enumerate(item.pids or [os.getpid()] * (len(item.values) // 2)):
+            indices_by_pid[pid].append((item, index))
+    indices_by_pid.pop(0, None)  # No process has changed these values of 0.
+    _set_semaphores(indices_by_pid.pop(os.getpid(), []))
+    for pid, indices in indices_by_pid.items():
+        write_last_pid(pid - 1)
+        if (child_pid := os.fork()) == 0:
+            try:
+                _set_semaphores(indices)
+                os._exit(0)
+            finally:
+                os._exit(1)
+        if (status := os.waitpid(child_pid, 0)[1]) or child_pid != pid:
+            raise RestoreError(
+                f"process {child_pid} set the semaphores of process {pid}, with status {status:#x}"
+            )
+
+
+def _set_semaphores(indices: list[tuple[SemaphoreSet, int]]) -> None:
+    for item, index in indices:
+        value = struct.unpack_from("H", item.values, 2 * index)[0]
+        if item.has_operation_time:  # Adds `value` to 0, or finds that it is 0.
+            call_kernel(Call.SEMOP, item.identifier, _OPERATION.pack(index, value, _IPC_NOWAIT), 1)
+        else:
+            call_kernel(Call.SEMCTL, item.identifier, index, _SETVAL, value)
 
 
 def remove_marked_segments(objects: SystemVObjects) -> None:

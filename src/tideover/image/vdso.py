@@ -48,6 +48,12 @@ def is_vdso_part(mapping: Mapping) -> bool:
     return mapping.name.startswith(_NAME_PREFIXES)
 
 
+def is_parked_part(mapping: Mapping) -> bool:
+    """Return whether a restore on another kernel has left `mapping`: see `restore_vdso`."""
+    is_return_code = mapping.permissions == "r-xs" and mapping.end - mapping.start == PAGE_SIZE
+    return mapping.start in _PARKING_ADDRESSES and (is_vdso_part(mapping) or is_return_code)
+
+
 def save_vdso(
     process: StoppedProcess,
     owner: str,

@@ -25,6 +25,7 @@ from tideover.mpi.interface.installation import install_client
 from tideover.mpi.objects.control_plane import create_control_plane
 from tideover.mpi.settings import MpiHost, MpiSettings, MpiStatus
 from tideover.native import build
+from tideover.support import procfs
 from tideover.transport.shared_memory import GroupChannels
 
 # The client's version, its rank and the address of its variables.
@@ -111,6 +112,13 @@ class MpiService:
             if rank.owner is not None:
                 rank.owner.plane.wake_count += 1
                 os.eventfd_write(self._channels.get_doorbell(index), 1)
+
+    def prepare_attachment(self, tid: int) -> None:
+        """Call before thread `tid` creates a socket, which may be that of its client."""
+        pid = int(procfs.read_status(tid)["Tgid"])
+        for process in self._iterate_processes():
+            if process.pid == pid:
+                process.raise_descriptor_limit()
 
     def list_pids(self) -> list[int]:
         """Return the process of each rank that has attached the engine."""

@@ -16,7 +16,7 @@ from tideover.sandbox import mounts, namespaces
 from tideover.sandbox.remedies import Requirement, describe_remedy, read_host
 from tideover.sandbox.sandbox import Sandbox
 from tideover.support import procfs
-from tideover.support.address_space import RUNTIME_ADDRESSES, get_first_runtime_descriptor
+from tideover.support.address_space import RUNTIME_ADDRESSES
 from tideover.support.architecture import SUPPORTED_MACHINES
 from tideover.support.libc import PAGE_SIZE, Call, call_kernel, copy_descriptor
 from tideover.tracing import arch
@@ -111,7 +111,7 @@ def _probe_tracing() -> None:
     sandbox = Sandbox()
     procfs.write_file("/proc/sys/kernel/ns_last_pid", "1")
     process = sandbox.tracer.create_stopped_process(b"/bin/sh", sandbox.confine_process)
-    sandbox.tracer.save_state((), query_processes([process], get_first_runtime_descriptor()), ())
+    sandbox.tracer.save_state((), query_processes([process]), ())
     os.close(copy_descriptor(process.pid, process.leader.run_system_call(Call.EVENTFD2, 0, 0)))
     process.leader.run_system_call(Call.GETPID, _PROBE_ARGUMENT)
     if arch.read_registers(process.pid).arguments[0] != _PROBE_ARGUMENT:

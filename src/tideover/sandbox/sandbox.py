@@ -39,6 +39,7 @@ STOP_SIGNAL = signal.SIGRTMAX
 NODE_SIGNALS = (signal.SIGHUP, signal.SIGINT, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2)
 _PR_SET_PDEATHSIG = 1
 _DESCRIPTOR_LIMIT = 1 << 16
+_CLIENT_TYPE = socket.SOCK_SEQPACKET | socket.SOCK_CLOEXEC  # Of the MPI client's socket.
 # A rank that sees the connection end may print errors, but one that waits for a reply needs that.
 _EXIT_TIMEOUT_MS = 100
 
@@ -57,6 +58,7 @@ class Sandbox:
         saved_directories: The private tmpfs mounts, which belong to an image.
         file_digests: For `ImageContext`, with those of the node's earlier sandboxes.
         retainers: Creates processes in retained address spaces, if the sandbox has retainers.
+        prepare_attachment: Gets each restored thread that creates a socket like the MPI client's.
     """
 
     def __init__(
@@ -67,6 +69,7 @@ class Sandbox:
     ) -> None:
         self.tracer = Tracer(self._describe_refusal, cpu)
         self._is_isolated = False
+        self.prepare_attachment: Callable[[int], None] = lambda tid: None
         self.saved_directories = SAVED_DIRECTORIES
         self._create_filter = functools.cache(
             functools.partial(allowlist.create_filter, clock_cookie=self.tracer.clock_cookie)
@@ -131,6 +134,8 @@ class Sandbox:
             raise ProgramError("a rank has a network socket or a datagram socket")
 
     def _describe_refusal(self, tid: int, registers: Registers, filter_data: int) -> str | None:
+        if registers.call_number == Call.SOCKET and registers.get_int_argument(1) == _CLIENT_TYPE:
+            self.prepare_attachment(tid)
         if self._is_isolated and not isolation.is_isolated_call(tid, registers):
             return "uses a socket that may lead out of the sandbox"
         return allowlist.describe_refusal(tid, registers, filter_data)

@@ -58,7 +58,7 @@ def inspect_retainers(retainers: Sequence[StoppedProcess]) -> dict[StoppedProces
             continue
         sizes = (_OUTPUT.unpack(batch.get_data(output, _OUTPUT.size))[2] for output in outputs)
         text, ranges = map(retainer.read_memory, _OUTPUT_ADDRESSES, sizes)
-        if vdso := _find_vdso(retainer.pid, text):
+        if vdso := _find_vdso(text):
             preparations.append((retainer.leader, preparation := CallBatch()))
             mappings = _allocate_digests(_list_keepable(text, ranges), preparation)
             add_unmap_calls(preparation, [(item.start, item.end) for item, _ in mappings + vdso])
@@ -79,10 +79,10 @@ def _list_keepable(text: bytes, ranges: bytes) -> list[procfs.Mapping]:
     return [_parse_line(lines[index]) for index in indices if _PRIVATE_DATA.match(lines[index])]
 
 
-def _find_vdso(pid: int, text: bytes) -> list[RetainedMapping]:
-    """Return nothing unless it is whole. After a change of the kernel it is not in `text`."""
+def _find_vdso(text: bytes) -> list[RetainedMapping]:
+    """Return nothing unless it is whole."""
     mappings = [_parse_line(line) for line in text.split(b"\n") if b" [v" in line]
-    mappings = list(filter(is_vdso_part, mappings or procfs.read_mappings(pid)))
+    mappings = list(filter(is_vdso_part, mappings))
     return [RetainedMapping(item, 0) for item in mappings if is_whole_vdso(mappings)]
 
 

@@ -59,6 +59,7 @@ class RankTrees:
         self._settings = settings
         self._sandbox = sandbox
         self._mpi = mpi
+        sandbox.prepare_attachment = mpi.prepare_attachment
         self._words = words
         self.stdin = StdinPipe(state.stdin_offset)
         named_descriptors = {"stdin": self.stdin.read_descriptor}

@@ -16,6 +16,9 @@ MAX_DESCRIPTOR_COUNT = 253  # SCM_MAX_FD
 # A longer message travels in a memory file, which is the last descriptor. The byte is unused in
 # MessagePack, so it starts no message.
 _IN_FILE = b"\xc1"
+# A message with more descriptors is queued in a new socket pair, one end of which travels instead.
+# So it is sent and received whole or not at all, also on a non-blocking channel.
+_IN_SOCKET, _ONLY_DESCRIPTORS = b"\xc1S", b"\xc1D"
 
 
 def create_socket_pair() -> tuple[socket.socket, socket.socket]:
@@ -27,33 +30,56 @@ def send_message(connection: socket.socket, message: Any, descriptors: Sequence[
     """Send one message. The caller keeps its descriptors."""
     data = msgspec.msgpack.encode(message)
     if len(data) <= MAX_INLINE_BYTES:
-        socket.send_fds(connection, [data], descriptors)
+        _send_packet(connection, data, descriptors)
         return
     with open(create_memory_file("tideover-message"), "wb") as file:
         file.write(data)
         file.flush()
-        socket.send_fds(connection, [_IN_FILE], [*descriptors, file.fileno()])
+        _send_packet(connection, _IN_FILE, [*descriptors, file.fileno()])
+
+
+def _send_packet(connection: socket.socket, data: bytes, descriptors: Sequence[int]) -> None:
+    if len(descriptors) <= MAX_DESCRIPTOR_COUNT:
+        socket.send_fds(connection, [data], descriptors)
+        return
+    sender, receiver = create_socket_pair()
+    with sender, receiver:
+        for first in range(0, len(descriptors), MAX_DESCRIPTOR_COUNT):
+            part = descriptors[first : first + MAX_DESCRIPTOR_COUNT]
+            socket.send_fds(sender, [_ONLY_DESCRIPTORS], part)
+        sender.send(data)
+        socket.send_fds(connection, [_IN_SOCKET], [receiver.fileno()])
 
 
 def receive_message(
     connection: socket.socket, decoder: "msgspec.msgpack.Decoder[Decoded]"
 ) -> tuple[Decoded, list[int]]:
     """Return one message and its descriptors. Raise `EOFError` if the peer has closed."""
+    data, descriptors = _receive_packet(connection)
+    if data == _IN_SOCKET:
+        with socket.socket(fileno=descriptors.pop()) as receiver:
+            while data in (_IN_SOCKET, _ONLY_DESCRIPTORS):
+                data, part = _receive_packet(receiver)
+                descriptors += part
+    if data == _IN_FILE:
+        with open(descriptors.pop(), "rb") as file:
+            file.seek(0)
+            data = file.read()
+    return decoder.decode(data), descriptors
+
+
+def _receive_packet(connection: socket.socket) -> tuple[bytes, list[int]]:
     try:
         data, descriptors, flags, _ = socket.recv_fds(
             connection, MAX_INLINE_BYTES, MAX_DESCRIPTOR_COUNT
         )
     except ConnectionResetError:
         # The peer closed with unread messages. Those that it sent are still queued.
-        return receive_message(connection, decoder)
+        return _receive_packet(connection)
     if flags & socket.MSG_CTRUNC:
         raise OSError("too many open files to receive a descriptor; raise `ulimit -n`")
     if not data:
         raise EOFError
     for descriptor in descriptors:
         os.set_inheritable(descriptor, False)
-    if data == _IN_FILE:
-        with open(descriptors.pop(), "rb") as file:
-            file.seek(0)
-            data = file.read()
-    return decoder.decode(data), descriptors
+    return data, descriptors

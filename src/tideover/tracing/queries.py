@@ -5,6 +5,7 @@ A stop in the tracer costs more than many system calls, so each thread runs a si
 
 import contextlib
 import errno
+import fcntl
 import functools
 import os
 import resource
@@ -15,9 +16,17 @@ from array import array
 from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
-from tideover.paging.kernel.process_scan import BUFFER_BYTES, list_own_descriptors, scan_memory
+from tideover.paging.kernel.process_scan import (
+    BUFFER_BYTES,
+    OWNED_DESCRIPTOR,
+    OWNERLESS_DESCRIPTOR,
+    RUNTIME_DESCRIPTOR,
+    list_own_descriptors,
+    scan_memory,
+)
 from tideover.paging.library import get_function
 from tideover.support import procfs
+from tideover.support.address_space import RUNTIME_DESCRIPTION_MARK
 from tideover.support.libc import Call, get_address
 from tideover.tracing import arch
 from tideover.tracing.batch import DATA_ADDRESS, CallBatch
@@ -61,7 +70,7 @@ class ProcessAnswers(NamedTuple):
         signal_actions: For each of `SIGNAL_NUMBERS`.
         interval_timers: The itimerval of each of `INTERVAL_TIMERS`.
         permitted_components: The mask of XSAVE components, which is 0 on Linux 5.14.
-        descriptors: In order. Sockets and anonymous inodes of the runtime can be missing.
+        descriptors: The program's, in order. The engine has `runtime_descriptor_count` others.
         ownerless_descriptors: These are known to have no settings of F_SETOWN and F_SETSIG.
         mapping_text, page_ranges: The outputs of `scan_memory`.
     """
@@ -78,6 +87,7 @@ class ProcessAnswers(NamedTuple):
     break_address: int
     barrier_commands: list[int]
     descriptors: list[int]
+    runtime_descriptor_count: int
     ownerless_descriptors: set[int]
     mapping_text: bytes
     page_ranges: "array[int]"
@@ -125,7 +135,7 @@ _LAST_RESULT_COUNT = 6 + len(BARRIER_REGISTRATIONS)
 
 
 @functools.cache
-def _create_leader_query(first_runtime_descriptor: int) -> _Query:
+def _create_leader_query() -> _Query:
     """The outputs continue with the first fields of `ProcessAnswers`, and three sizes."""
     query = _create_thread_query()
     batch, add_call, add_output = query.batch, query.batch.add_call, query.add_output
@@ -147,8 +157,7 @@ def _create_leader_query(first_runtime_descriptor: int) -> _Query:
     add_call(Call.PRCTL, _PR_GET_DUMPABLE)
     add_call(Call.PRCTL, _PR_GET_THP_DISABLE)
     add_call(Call.BRK, 0)
-    arguments = (b"/proc/self/fd", first_runtime_descriptor, _BUFFER_ADDRESS, numbers)
-    batch.add_function_call(list_own_descriptors, *arguments)
+    batch.add_function_call(list_own_descriptors, b"/proc/self/fd", _BUFFER_ADDRESS, numbers)
     paths = (b"/proc/self/smaps", b"/proc/self/pagemap")
     batch.add_function_call(scan_memory, *paths, _BUFFER_ADDRESS, text, ranges)
     for command in BARRIER_REGISTRATIONS:
@@ -156,11 +165,9 @@ def _create_leader_query(first_runtime_descriptor: int) -> _Query:
     return query
 
 
-def query_processes(
-    processes: Collection[StoppedProcess], first_runtime_descriptor: int
-) -> dict[int, ProcessAnswers]:
+def query_processes(processes: Collection[StoppedProcess]) -> dict[int, ProcessAnswers]:
     """Return the answers of each pid."""
-    query = _create_leader_query(first_runtime_descriptor)
+    query = _create_leader_query()
     batches = {
         thread: (query if tid == process.pid else _THREAD_QUERY).batch.copy()
         for process in processes
@@ -191,13 +198,13 @@ def _read_process_answers(
     _, dumpable, huge_page_mode, break_address, list_error, scan_error, *barrier_results = results
     if list_error or scan_error:  # As if it is not dumpable, or has no free descriptor.
         with make_dumpable([process] if dumpable != 1 else []):
-            descriptors, ownerless = procfs.list_descriptors(process.pid), set[int]()
+            pairs = _classify_other_descriptors(process)
             text, ranges = _scan_other_memory(process.pid)
     else:
         numbers, text, ranges = map(process.read_memory, _OUTPUT_ADDRESSES, outputs[-3:])
         pairs = sorted(struct.iter_unpack("2q", numbers))
-        descriptors = [number for number, _ in pairs]
-        ownerless = {number for number, is_ownerless in pairs if is_ownerless}
+    descriptors = [number for number, kind in pairs if kind != RUNTIME_DESCRIPTOR]
+    ownerless = {number for number, kind in pairs if kind == OWNERLESS_DESCRIPTOR}
     registrations = zip(BARRIER_REGISTRATIONS.values(), barrier_results, strict=True)
     return ProcessAnswers._make(
         (
@@ -207,12 +214,25 @@ def _read_process_answers(
             break_address,
             [command for command, result in registrations if result == 0],
             descriptors,
+            len(pairs) - len(descriptors),
             ownerless,
             text,
             array("q", ranges),
             threads,
         )
     )
+
+
+def _classify_other_descriptors(process: StoppedProcess) -> list[tuple[int, int]]:
+    """Like `list_own_descriptors`, but any descriptor of the program may have an owner."""
+    numbers, batch = procfs.list_descriptors(process.pid), CallBatch()
+    for number in numbers:
+        batch.add_call(Call.FCNTL, number, fcntl.F_GETSIG)
+    process.leader.run_batch(batch, check=False)
+    return [
+        (number, RUNTIME_DESCRIPTOR if result == RUNTIME_DESCRIPTION_MARK else OWNED_DESCRIPTOR)
+        for number, result in zip(numbers, batch.results, strict=True)
+    ]
 
 
 def _scan_other_memory(pid: int) -> tuple[bytes, bytes]:

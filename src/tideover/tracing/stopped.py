@@ -1,5 +1,6 @@
 """The processes and threads of a frozen tree, and the execution of system calls in them."""
 
+import contextlib
 import mmap
 import os
 import signal
@@ -7,7 +8,7 @@ import struct
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
-from tideover.errors import RetryError
+from tideover.errors import ProgramError, RetryError
 from tideover.paging.library import read_library_code
 from tideover.support import libc, procfs
 from tideover.support.libc import PAGE_SIZE, Call
@@ -160,16 +161,22 @@ class StoppedThread:
     def map_control_area(self) -> None:
         """Map the code that runs a batch, unless the process has it from an earlier freeze."""
         start, size = CONTROL_ADDRESSES.start, len(CONTROL_ADDRESSES)
-        try:
-            libc.read_memory(self.tid, start, 1)
-            return
-        except OSError:
-            vdso = procfs.find_vdso(self.tid)
+        with contextlib.suppress(OSError):
+            if libc.read_memory(self.tid, start, len(arch.BATCH_CODE)) == arch.BATCH_CODE:
+                return
+        vdso = procfs.find_vdso(self.tid)
         code = libc.read_memory(self.tid, vdso.start, len(vdso))
         address = vdso.start + code.index(arch.SYSTEM_CALL_INSTRUCTION)
         flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _MAP_NORESERVE | _MAP_FIXED_NOREPLACE
         protection = mmap.PROT_READ | mmap.PROT_WRITE
-        self._run_call_at(address, Call.MMAP, (start, size, protection, flags, -1, 0))
+        try:
+            self._run_call_at(address, Call.MMAP, (start, size, protection, flags, -1, 0))
+        except FileExistsError:
+            raise ProgramError(
+                f"process {self.process.pid} has a mapping in the runtime's addresses from"
+                f" {start:#x} to {start + size:#x} (mmap allocates there after about 25 TiB),"
+                " which a checkpoint cannot hold"
+            ) from None
         code = arch.BATCH_CODE.ljust(PAGE_SIZE, b"\0") + read_library_code()
         libc.write_memory(self.tid, start, code)
         protection = mmap.PROT_READ | mmap.PROT_EXEC

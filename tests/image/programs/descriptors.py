@@ -243,11 +243,6 @@ def run_connection(port):
     record_values(unused_socket.getsockname())
 
 
-def run_duplicate(number):
-    os.dup2(os.pipe()[0], int(number))
-    list(iterate_steps())
-
-
 def run_packet_pipe():
     os.pipe2(os.O_DIRECT)
     list(iterate_steps())

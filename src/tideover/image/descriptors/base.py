@@ -3,8 +3,9 @@
 import functools
 import os
 import select
+from collections import deque
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from tideover.image.files import InodeKey
@@ -12,6 +13,7 @@ from tideover.image.records import DescriptionState
 from tideover.image.state import InspectedProcess, Inspection, Restoration
 from tideover.support.libc import Call, call_kernel, copy_descriptor
 
+_MAX_DUPLICATE_COUNT = 8
 _KCMP_FILE = 0
 _KCMP_ORDER = (0, -1, 1)  # Equal, less and greater.
 
@@ -23,6 +25,7 @@ class OpenDescription:
     Attributes:
         path: The target of its link in /proc.
         info: The text of its `fdinfo`.
+        duplicated: The descriptions of one capture that have a `descriptor`, oldest first.
     """
 
     owner: InspectedProcess
@@ -31,15 +34,22 @@ class OpenDescription:
     status: os.stat_result
     info: str
     flags: int
+    duplicated: "deque[OpenDescription]" = field(default_factory=deque, compare=False, repr=False)
 
     @functools.cached_property
     def descriptor(self) -> int:
-        """The supervisor's duplicate. For a file of the mount, closing it takes a request."""
+        """The supervisor's duplicate, which is valid until other descriptions are used.
+
+        For a file of the mount, closing it takes a request.
+        """
+        if len(self.duplicated) == _MAX_DUPLICATE_COUNT:
+            self.duplicated.popleft().close_duplicate()
+        self.duplicated.append(self)
         return copy_descriptor(self.owner.pid, self.number)
 
     def close_duplicate(self) -> None:
         if "descriptor" in vars(self):
-            os.close(self.descriptor)
+            os.close(vars(self).pop("descriptor"))
 
     @property
     def label(self) -> str:
@@ -62,9 +72,11 @@ class OpenDescription:
 
 @dataclass
 class DescriptorInspection(Inspection):
-    """`descriptions` has those of all kinds, in the order of the image."""
+    """`descriptions` has all kinds in the image's order, and `indices` is by pid and number."""
 
     descriptions: list[OpenDescription]
+    indices: dict[tuple[int, int], int] = field(default_factory=dict)
+    duplicated: deque[OpenDescription] = field(default_factory=deque)
 
     @functools.cached_property
     def streams(self) -> dict[InodeKey, list[tuple[str, int]]]:
@@ -78,7 +90,7 @@ class DescriptorInspection(Inspection):
 
 @dataclass(frozen=True)
 class DescriptorKind:
-    """The phases for one kind. `save` and `restore` get all its descriptions at once.
+    """The phases for one kind. `save` gets all its descriptions, and `restore` whole groups.
 
     Attributes:
         inspect: Returns whether a description is of this kind.

@@ -45,13 +45,16 @@ def restore_descriptions(states: list[tuple[int, OpenFile]], restoration: Restor
     descriptors = []
     for flags, state in states:
         descriptors.append(descriptor := restoration.files.open_file(state.file, flags))
-        if state.position is None:
-            is_directory = stat.S_ISDIR(os.fstat(descriptor).st_mode)
-            while _read_entries(descriptor) if is_directory else os.read(descriptor, _READ_BYTES):
-                pass
-        elif state.position:
+        if state.position:
             os.lseek(descriptor, state.position, os.SEEK_SET)
     return descriptors
+
+
+def read_to_end(descriptor: int) -> None:
+    """Restore a position of None. Call once all tables are complete, which /proc/PID/fd lists."""
+    is_directory = stat.S_ISDIR(os.fstat(descriptor).st_mode)
+    while _read_entries(descriptor) if is_directory else os.read(descriptor, _READ_BYTES):
+        pass
 
 
 def _save_position(description: OpenDescription, inspection: DescriptorInspection) -> int | None:

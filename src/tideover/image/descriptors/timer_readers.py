@@ -66,7 +66,6 @@ def restore_descriptions(
 
 
 def start_timer(descriptor: int, timer: TimerReader) -> None:
-    """Call once epoll watches `descriptor`, which must see the expirations as new events."""
     value = encode_timer_value(timer.remaining_ns, timer.interval_ns)
     call_kernel(Call.TIMERFD_SETTIME, descriptor, 0, value, None)
     if timer.expiration_count:

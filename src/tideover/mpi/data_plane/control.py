@@ -5,7 +5,7 @@ supervisor changes the arena.
 """
 
 from errno import ECONNRESET, EINTR, EMFILE
-from fcntl import F_DUPFD_CLOEXEC
+from fcntl import F_DUPFD_CLOEXEC, F_SETSIG
 from mmap import MADV_DONTDUMP, MADV_DONTFORK, MAP_SHARED, PROT_READ, PROT_WRITE
 from os import EFD_CLOEXEC, EFD_NONBLOCK
 from resource import RLIMIT_NOFILE
@@ -28,6 +28,7 @@ from tideover.native import libc
 from tideover.native.functions import allocate_on_stack, clear_bytes, native
 from tideover.native.libc import SocketMessage
 from tideover.native.structures import Int32Array, Int64Array, get_size
+from tideover.support.address_space import RUNTIME_DESCRIPTION_MARK
 from tideover.transport.engine.messaging import (
     add_socket,
     disconnect_link,
@@ -95,24 +96,44 @@ def _receive_message(plane: Plane, descriptor: int, words: Int64Array) -> int:
 
 
 @native
-def _move_descriptor(plane: Plane, descriptor: int) -> int:
-    """Return a number that an image omits. The program's soft limit may be below that."""
+def _raise_soft_limit() -> int:
+    """Return the program's soft limit of descriptors, all of which it may be using."""
     limits = Int64Array(allocate_on_stack(16))
     libc.getrlimit(RLIMIT_NOFILE, limits)
-    soft_limit, limits[0] = limits[0], limits[1]
-    libc.setrlimit(RLIMIT_NOFILE, limits)
-    result = libc.fcntl(descriptor, F_DUPFD_CLOEXEC, plane.first_descriptor)
-    if result < 0:
+    _set_soft_limit(limits[1])
+    return limits[0]
+
+
+@native
+def _set_soft_limit(soft_limit: int) -> None:
+    limits = Int64Array(allocate_on_stack(16))
+    libc.getrlimit(RLIMIT_NOFILE, limits)
+    if limits[0] != soft_limit:
+        limits[0] = soft_limit
+        libc.setrlimit(RLIMIT_NOFILE, limits)
+
+
+@native
+def _move_descriptor(plane: Plane, descriptor: int) -> int:
+    """Mark `descriptor` as the runtime's, and return a number for it above the program's.
+
+    Call after `_raise_soft_limit`. If the program has lowered the hard limit, any number will do.
+    """
+    if libc.fcntl(descriptor, F_SETSIG, RUNTIME_DESCRIPTION_MARK) < 0:  # No number was free.
         libc.abort_with_error(plane.failure_message, EMFILE)
-    limits[0] = soft_limit
-    libc.setrlimit(RLIMIT_NOFILE, limits)
-    libc.close(descriptor)
-    return result
+    first_number = plane.first_descriptor
+    while first_number > descriptor:
+        result = libc.fcntl(descriptor, F_DUPFD_CLOEXEC, first_number)
+        if result >= 0:
+            libc.close(descriptor)
+            return result
+        first_number //= 2
+    return descriptor
 
 
 @native
 def open_descriptors(plane: Plane, control_descriptor: int) -> None:
-    engine = plane.engine
+    engine, soft_limit = plane.engine, _raise_soft_limit()
     plane.control_descriptor = _move_descriptor(plane, control_descriptor)
     send_report(plane, ATTACH_REQUEST, 0)
     words = Int64Array(allocate_on_stack(MESSAGE_SIZE))
@@ -120,6 +141,7 @@ def open_descriptors(plane: Plane, control_descriptor: int) -> None:
     plane.notice_descriptor = _move_descriptor(plane, notice_descriptor)
     plane.interrupt = _move_descriptor(plane, libc.eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))
     engine.epoll_descriptor = _move_descriptor(plane, libc.epoll_create1(EPOLL_CLOEXEC))
+    _set_soft_limit(soft_limit if words[0] < 0 else words[0])
     watch_descriptor(engine, plane.notice_descriptor, CONTROL_KEY)
     libc.madvise(plane, plane.arena_size, MADV_DONTDUMP)
 
@@ -129,6 +151,7 @@ def handle_notices(plane: Plane) -> bool:
     """Handle the notices and backlogs that the supervisor has queued. Return if it had notices."""
     has_notices, words = False, Int64Array(allocate_on_stack(MESSAGE_SIZE))
     while plane.handled_notice_count < plane.notice_count:
+        soft_limit = _raise_soft_limit()
         descriptor = _receive_message(plane, plane.notice_descriptor, words)
         plane.handled_notice_count += 1
         has_notices, kind = True, words[0]
@@ -147,6 +170,7 @@ def handle_notices(plane: Plane) -> bool:
         elif kind == REPLAY_NOTICE:
             plane.replay.descriptor = _move_descriptor(plane, descriptor)
             watch_arrivals(plane.engine, plane.replay.descriptor)
+        _set_soft_limit(soft_limit)
     if plane.engine.has_backlog:
         read_backlogs(plane.engine)
         withdraw_blocked_report(plane)

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import resource
 import socket
 import struct
 from collections import deque
@@ -43,6 +44,7 @@ class Process:
         self.plane = self.arena.plane
         self.cache = Cache(self.plane, control_plane, settings)
         self.control: socket.socket | None = None
+        self._program_soft_limit = -1
         self._notice_socket: socket.socket | None = None
         self._notices: deque[tuple[bytes, int | None]] = deque()
 
@@ -69,12 +71,24 @@ class Process:
         assert self.control is not None
         socket.send_fds(self.control, [MESSAGE.pack(value, 0, 0, 0)], descriptors)
 
+    def raise_descriptor_limit(self) -> None:
+        """Let a restored client that is attaching open descriptors, even if the program has all.
+
+        The engine returns to the program's soft limit, which the reply to `ATTACH_REQUEST` has.
+        """
+        if self.control is not None or self._program_soft_limit >= 0:
+            return
+        if (client := self.read_client()) is not None and client.entered_count:
+            soft_limit, hard_limit = resource.prlimit(self.pid, resource.RLIMIT_NOFILE)
+            resource.prlimit(self.pid, resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+            self._program_soft_limit = soft_limit
+
     def open_notice_socket(self) -> None:
         """Reply to `ATTACH_REQUEST`."""
         self._notice_socket, other_end = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         self._notice_socket.setblocking(False)
         with other_end:
-            self.send_reply(0, (other_end.fileno(),))
+            self.send_reply(self._program_soft_limit, (other_end.fileno(),))
 
     def queue_notice(
         self, kind: int, first: int, second: int = 0, descriptor: int | None = None

@@ -25,13 +25,14 @@ from tideover.paging.kernel.page_map import (
     start_scan,
 )
 from tideover.paging.kernel.system_calls import close_descriptor, open_file
-from tideover.support.address_space import RUNTIME_ADDRESSES
+from tideover.support.address_space import RUNTIME_ADDRESSES, RUNTIME_DESCRIPTION_MARK
 from tideover.support.call_numbers import Call
 
 BUFFER_BYTES = 64 << 10
 PRIVATE_PAGES, GUARD_PAGES = 1, 2
+OWNED_DESCRIPTOR, OWNERLESS_DESCRIPTOR, RUNTIME_DESCRIPTOR = 0, 1, 2
 _READ, _PREAD64 = int(Call.READ), int(Call.PREAD64)
-_GETDENTS64, _FSTATFS = int(Call.GETDENTS64), int(Call.FSTATFS)
+_GETDENTS64 = int(Call.GETDENTS64)
 _FCNTL, _F_GETSIG, _F_GETOWN_EX = int(Call.FCNTL), 11, 16
 _ENOBUFS, _ESRCH = errno.ENOBUFS, errno.ESRCH
 _RUNTIME_START, _RUNTIME_END = RUNTIME_ADDRESSES.start, RUNTIME_ADDRESSES.stop
@@ -43,7 +44,6 @@ _RESIDENT_KEY, _ANONYMOUS_KEY, _SWAP_KEY, _FLAGS_KEY = (
 _KEY_BYTES = 8
 # The last byte of an entry of the page map.
 _IS_PRESENT_OR_SWAPPED, _IS_FILE_PAGE, _IS_GUARD = 0xC0, 0x20, 0x04
-_SOCKFS_MAGIC, _ANON_INODE_FS_MAGIC, _STATFS_BYTES = 0x534F434B, 0x09041934, 120
 _RECORD_LENGTH_OFFSET, _NAME_OFFSET = 16, 19  # In struct linux_dirent64.
 
 
@@ -68,7 +68,7 @@ class _Mapping(Structure):
     start: int
     end: int
     is_listed: bool
-    is_private: bool
+    is_scanned: bool
     resident_kib: int
     anonymous_kib: int
     swap_kib: int
@@ -183,10 +183,10 @@ def _handle_line(line: ByteArray, mapping: _Mapping, text: Output) -> bool:
     key = Int64Array(line)[0]
     if not _UPPER_A <= line[0] <= _UPPER_Z:
         mapping.start, mapping.end = _parse_number(line, 16), _parse_number(_skip_word(line), 16)
-        mapping.is_private = _skip_word(_skip_word(line))[3] != _SHARED
-        mapping.is_listed = (
-            mapping.start >= 0 and not _RUNTIME_START <= mapping.start < _RUNTIME_END
+        mapping.is_scanned = _skip_word(_skip_word(line))[3] != _SHARED and (
+            mapping.end <= _RUNTIME_START or mapping.start >= _RUNTIME_END
         )
+        mapping.is_listed = mapping.start >= 0
         if mapping.is_listed:
             mapping.index += 1
             _append_text(text, line, 0)
@@ -217,7 +217,7 @@ def _scan_mappings(
             if buffer[index] == _NEWLINE:
                 is_last = _handle_line(ByteArray(buffer + start), mapping, text)
                 start = index + 1
-                if is_last and mapping.is_private and mapping.anonymous_kib + mapping.swap_kib:
+                if is_last and mapping.is_scanned and mapping.anonymous_kib + mapping.swap_kib:
                     result = _scan_pages(
                         page_map, mapping, ByteArray(buffer + BUFFER_BYTES), ranges
                     )
@@ -234,7 +234,7 @@ def _scan_mappings(
 def scan_memory(
     smaps_path: int, page_map_path: int, buffer: ByteArray, text: Output, ranges: Output
 ) -> int:
-    """Describe the mappings outside the runtime's and the kernel's addresses.
+    """Describe the mappings outside the kernel's addresses, and the pages outside the runtime's.
 
     Args:
         buffer: Twice `BUFFER_BYTES`.
@@ -254,28 +254,20 @@ def scan_memory(
 
 
 @native
-def _has_runtime_type(descriptor: int) -> bool:
-    status = Int64Array(allocate_on_stack(_STATFS_BYTES))
-    if call_system(_FSTATFS, descriptor, status, 0, 0, 0, 0):
-        return False
-    return status[0] == _SOCKFS_MAGIC or status[0] == _ANON_INODE_FS_MAGIC
-
-
-@native
-def _is_ownerless(descriptor: int) -> int:
-    """Return 1 if the descriptor has no settings of F_SETOWN and F_SETSIG, or else 0."""
+def _classify_descriptor(descriptor: int) -> int:
+    """An ownerless descriptor has no settings of F_SETOWN and F_SETSIG."""
+    signal_number = call_system(_FCNTL, descriptor, _F_GETSIG, 0, 0, 0, 0)
+    if signal_number == RUNTIME_DESCRIPTION_MARK:
+        return RUNTIME_DESCRIPTOR
     owner = Int32Array(allocate_on_stack(8))  # struct f_owner_ex
-    if call_system(_FCNTL, descriptor, _F_GETOWN_EX, owner, 0, 0, 0) or owner[1]:
-        return 0
-    return 0 if call_system(_FCNTL, descriptor, _F_GETSIG, 0, 0, 0, 0) else 1
+    if signal_number or call_system(_FCNTL, descriptor, _F_GETOWN_EX, owner, 0, 0, 0) or owner[1]:
+        return OWNED_DESCRIPTOR
+    return OWNERLESS_DESCRIPTOR
 
 
 @callback
-def list_own_descriptors(path: int, first_runtime_number: int, buffer: int, numbers: Output) -> int:
-    """List /proc/self/fd, but no socket or anonymous inode from `first_runtime_number` on.
-
-    `numbers` gets two words for each: its number, and the result of `_is_ownerless`.
-    """
+def list_own_descriptors(path: int, buffer: int, numbers: Output) -> int:
+    """List /proc/self/fd. `numbers` gets each number, and the result of `_classify_descriptor`."""
     directory = open_file(path)
     if directory < 0:
         return directory
@@ -286,10 +278,9 @@ def list_own_descriptors(path: int, first_runtime_number: int, buffer: int, numb
         while offset < size:
             name = ByteArray(buffer + offset + _NAME_OFFSET)
             number = _parse_number(name, 10)
-            is_listed = name[0] >= _ZERO and number != directory
-            if is_listed and (number < first_runtime_number or not _has_runtime_type(number)):
+            if name[0] >= _ZERO and number != directory:
                 _append_word(numbers, number)
-                _append_word(numbers, _is_ownerless(number))
+                _append_word(numbers, _classify_descriptor(number))
             offset += LengthArray(buffer + offset + _RECORD_LENGTH_OFFSET)[0]
     close_descriptor(directory)
     return -_ENOBUFS if numbers.size > numbers.capacity else size
