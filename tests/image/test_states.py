@@ -37,6 +37,11 @@ def test_states_of_one_kind_are_exact(feature, tmp_path):
     assert check_states([f"generated 0 {feature}"], tmp_path).restore_count > 0
 
 
+@pytest.mark.xfail(strict=True, reason="RANK-113: the kernel hides the order of drained targets")
+def test_drained_epoll_targets_keep_their_order(tmp_path):
+    check_states(["drained_targets"], tmp_path)
+
+
 def remove_new_fields(plan, metadata):
     """Return the image as the first release of its format has stored it."""
     image = records.decode_image(metadata)

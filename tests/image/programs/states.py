@@ -306,6 +306,20 @@ def run_finished_listing():
     record_values([entry.name for entry in entries])
 
 
+def run_drained_targets():
+    """Targets that were read after a wait stay in the kernel's ready list until the next one."""
+    poller, counters = select.epoll(), [os.eventfd(0) for _ in range(4)]
+    for counter in counters:
+        poller.register(counter, select.EPOLLIN)
+        os.eventfd_write(counter, 1)
+    for counter, _ in poller.poll(0):
+        os.eventfd_read(counter)
+    list(iterate_steps(2))
+    for counter in reversed(counters):
+        os.eventfd_write(counter, 1)
+    record_values(poller.poll(0))
+
+
 def run_fixed_mapping(address):
     """Map two pages over whatever is at `address`."""
     check_result(libc.mmap(int(address), 2 * PAGE_BYTES, READ_WRITE, FIXED_MEMORY, -1, 0))
