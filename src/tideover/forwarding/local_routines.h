@@ -7,7 +7,10 @@ enum { FIRST_OBJECT_HANDLE = 0x1000, MPICH_TAG_UB = 0x64400001, MPICH_KEYVAL_INV
 
 static void ignore_call(void) {}
 
-static void initialize_threads(int level, int *provided) { CALL(Init_thread, 0, NULL, level, provided); }
+static void initialize_threads(int level, int *provided) {
+    ((Function *)find_symbol("MPIX_Omit_barriers"))(0);
+    CALL(Init_thread, 0, NULL, level, provided);
+}
 
 static void initialize(void) { initialize_threads(0, &(int){0}); }
 

@@ -8,6 +8,7 @@ from tideover.transport.engine.matching import is_same_call
 from tideover.transport.engine.state import Engine, Header, Operation
 from tideover.transport.messages import (
     ACKNOWLEDGEMENT_CONTEXT,
+    CALL_CODES,
     describe_call,
     describe_envelope,
 )
@@ -58,6 +59,21 @@ def find_mismatch(engine: Engine) -> tuple[Header, int, Header] | None:
             own = engine.recent_calls[index]
             if own.tag == tag and own.context == context and not is_same_call(own, header):
                 return own, message.peer_rank, header
+    return None
+
+
+def find_unreceived_message(engine: Engine) -> Operation | None:
+    """Return a collective's message that neither a past call nor a pending one receives."""
+    pending = {
+        (item.header.context, item.header.tag)
+        for item in iterate_operations(engine, state.COLLECTIVE)
+    }
+    for message in _iterate_messages(engine):
+        header = message.header
+        # A program may leave a nonblocking barrier unmatched, to detect its own termination.
+        is_checked = header.context % 2 and header.call & 0xFF != CALL_CODES["Barrier"]
+        if is_checked and (header.context, header.tag) not in pending:
+            return message
     return None
 
 

@@ -22,6 +22,7 @@ from tideover.mpi.data_plane.cache import (
 from tideover.mpi.data_plane.client import Call
 from tideover.mpi.data_plane.constants import (
     BETWEEN_GROUPS,
+    ELEMENT_ERROR,
     EQUAL_FORM,
     IN_PLACE,
     NEIGHBOR_EXCHANGE,
@@ -38,6 +39,7 @@ from tideover.mpi.data_plane.requests import create_request
 from tideover.mpi.data_plane.state import Communicator, Datatype, Plane, Request, Route
 from tideover.native.functions import allocate_on_stack, clear_bytes, copy_bytes, native
 from tideover.native.structures import Int32Array, Structure, get_size
+from tideover.transport.engine.matching import is_same_element
 from tideover.transport.engine.reductions import LOR, UINT8
 from tideover.transport.engine.schedules import (
     ALLREDUCE,
@@ -255,12 +257,14 @@ def prepare_movement(plane: Plane, call: Call, route: Route) -> Request:
             _select_block(inputs, outputs, route, rank)
     is_vector = max(inputs.form, outputs.form) >= VECTOR_FORM or algorithm >= NEIGHBOR_EXCHANGE
     block_size = -1 if is_vector or plane.error else _measure_block(plane, inputs, outputs)
+    has_type = is_vector and not is_inter and not plane.error
+    element_type = _find_element_type(plane, route, inputs, outputs) if has_type else -1
     if plane.error:
         return Request(0)
     request = create_request(plane, communicator)
     size_class = VECTOR_CLASS if is_vector else classify_size(block_size)
     plan = find_plan(plane, communicator, algorithm, TREE_ORDER, size_class, root)
-    signature = pack_call(route.call_code, -1, -1, -1 if is_inter else root)
+    signature = pack_call(route.call_code, element_type, -1, -1 if is_inter else root)
     collective = add_collective(plane, request, plan, signature, block_size)
     if is_vector:
         _stage_blocks(plane, request, route, inputs, 0, input_use)
@@ -269,6 +273,27 @@ def prepare_movement(plane: Plane, call: Call, route: Route) -> Request:
         source = _stage_side(request, inputs, input_use)
         set_buffers(collective, source, _stage_side(request, outputs, output_use), block_size, 1)
     return request
+
+
+@native
+def _get_element_type(route: Route, side: _Side) -> int:
+    """Return -1 unless the side has data, all of which are numbers of one type and over 1 byte."""
+    if side.datatype and side.datatype.element_size > 1:
+        for index in range(side.block_count):
+            if _get_count(side, route, index):
+                return side.datatype.numpy_element
+    return -1
+
+
+@native
+def _find_element_type(plane: Plane, route: Route, inputs: _Side, outputs: _Side) -> int:
+    """Return the type for the signature of a call whose ranks cannot compare their sizes."""
+    if route.variant == ALLTOALL or route.variant == NEIGHBOR_EXCHANGE:
+        return -1  # Each pair of ranks may have other types.
+    sent_type, received_type = _get_element_type(route, inputs), _get_element_type(route, outputs)
+    if not is_same_element(sent_type, received_type):
+        set_error(plane, ELEMENT_ERROR, 0)
+    return max(sent_type, received_type)
 
 
 @native

@@ -391,6 +391,7 @@ def _try_call(plane: Plane, call: Call, route: Route) -> bool:
         status = Status(call.arguments[call.argument_count - 1] if has_status else 0)
         finish_single_request(plane, request, status)
         if call.stage == FINAL_BARRIER_STAGE:
+            poll_briefly(plane, True)  # The supervisor looks for unreceived messages.
             ask_supervisor(plane, constants.FINALIZED_REQUEST, 0)
         if not is_step:
             return True

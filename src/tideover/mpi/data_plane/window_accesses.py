@@ -133,7 +133,7 @@ def _check_access(plane: Plane, window: Window, access: _Access, is_nested: bool
 
 
 @native
-def _send_access(plane: Plane, window: Window, access: _Access) -> Request:
+def _send_access(plane: Plane, window: Window, access: _Access, is_nested: bool) -> Request:
     """Return the request that receives the result, or a complete one."""
     origin, datatype, result = access.origin, access.target.datatype, access.result
     request, runs = create_request(plane, window.communicator), datatype.runs
@@ -159,7 +159,7 @@ def _send_access(plane: Plane, window: Window, access: _Access) -> Request:
     target, state = get_target(window, access.rank), window.state
     target.unflushed_size += MESSAGE_SIZE + table_size + message.size
     if result.datatype:
-        target.has_reads = 1
+        target.has_reads |= not is_nested
         message.reply_tag = state.reply_count = state.reply_count + 1 & TAG_UPPER_BOUND
         set_buffer(request, result.address, result.count, result.datatype)
         request.mode, request.peer, request.tag = (
@@ -181,7 +181,7 @@ def _find_call_window(plane: Plane, call: Call, route: Route) -> Window:
 def is_flushed(plane: Plane, call: Call, route: Route) -> bool:
     """Return whether the rank `Call.completed_count` has confirmed the flush of `start_access`."""
     window = _find_call_window(plane, call, route)
-    return not window or not get_target(window, call.completed_count).flush_count
+    return not window or get_target(window, call.completed_count).flush_count <= 0
 
 
 @native
@@ -199,7 +199,7 @@ def start_access(plane: Plane, call: Call, route: Route) -> Request:
     if access.rank == PROC_NULL or not access.target.size:
         request = create_request(plane, window.communicator)
     else:
-        request, result = _send_access(plane, window, access), access.result
+        request, result = _send_access(plane, window, access, is_nested), access.result
         if (
             route.is_immediate
             and result.datatype
@@ -208,7 +208,7 @@ def start_access(plane: Plane, call: Call, route: Route) -> Request:
             # A flush unpacks only the results of abandoned requests. An empty read follows.
             abandon_request(plane, request)
             access.origin.size, access.target.size, result.count = 0, 0, 0
-            request = _send_access(plane, window, access)
+            request = _send_access(plane, window, access, is_nested)
         if get_target(window, access.rank).unflushed_size > _MAX_UNFLUSHED_SIZE and not is_nested:
             flush_target(plane, window, access.rank, states.FLUSH_MESSAGE)
             call.stage, call.completed_count = WAIT_STAGE, access.rank

@@ -1,6 +1,7 @@
 """The synchronization of windows. Each call sends its messages, and then awaits their replies.
 
-The window is the last argument, except in MPI_Win_test.
+No peer learns that an epoch has ended before the results of its reads are in the origin's buffers,
+which may be window memory. The window is the last argument, except in MPI_Win_test.
 """
 
 from tideover.mpi.data_plane import constants
@@ -10,6 +11,7 @@ from tideover.mpi.data_plane.client import Call, Status
 from tideover.mpi.data_plane.collectives import prepare_barrier
 from tideover.mpi.data_plane.requests import (
     begin_collective,
+    finish_orphans,
     finish_request,
     get_request,
     is_complete,
@@ -20,6 +22,9 @@ from tideover.mpi.data_plane.window_state import Window, get_target
 from tideover.mpi.data_plane.window_targets import flush_target, send_notification
 from tideover.native.functions import fence_memory, native
 from tideover.native.structures import Int32Array
+
+# The `Call.completed_count` of a handler's MPI_Win_lock while another thread has that lock.
+_LOCK_IS_QUEUED = -1
 
 
 @native
@@ -54,15 +59,33 @@ def _synchronize_target(plane: Plane, call: Call, route: Route, window: Window, 
     is_local = variant == constants.FLUSH_LOCALLY or variant == constants.END_ACCESS
     if variant == constants.LOCK:
         _lock_target(plane, call, route, window, rank)
-    elif variant == constants.UNLOCK and target.access == states.LOCKED:
-        flush_target(plane, window, rank, states.UNLOCK_MESSAGE)
-    elif target.has_reads if is_local else target.unflushed_size:
-        flush_target(plane, window, rank, states.FLUSH_MESSAGE)
+        return
     if variant == constants.END_ACCESS and target.access == states.STARTED:
-        target.access, target.unflushed_size = states.NO_ACCESS, 0
-        send_notification(plane, window, states.COMPLETION_MESSAGE, rank)
+        target.access = states.COMPLETING
+    elif variant == constants.UNLOCK and target.access == states.LOCKED:
+        is_flushed = target.has_reads != 0 and rank != window.communicator.transport.rank
+        target.access = states.UNLOCKING_AFTER_FLUSH if is_flushed else states.UNLOCKING
+        is_local = True  # The unlock's confirmation covers the writes.
     elif variant == constants.UNLOCK:
         target.access = states.NO_ACCESS
+    if target.has_reads if is_local else target.unflushed_size:
+        flush_target(plane, window, rank, states.FLUSH_MESSAGE)
+
+
+@native
+def _announce_end(plane: Plane, window: Window, first_rank: int, stop: int) -> bool:
+    """End the epoch, whose reads are complete. Return whether the call awaits confirmations."""
+    needs_confirmation = False
+    for rank in range(first_rank, stop):
+        target = get_target(window, rank)
+        if target.access == states.COMPLETING:
+            target.access, target.unflushed_size = states.NO_ACCESS, 0
+            send_notification(plane, window, states.COMPLETION_MESSAGE, rank)
+        elif target.access <= states.UNLOCKING:
+            needs_confirmation |= target.access == states.UNLOCKING
+            target.access = states.NO_ACCESS
+            flush_target(plane, window, rank, states.UNLOCK_MESSAGE)
+    return needs_confirmation
 
 
 @native
@@ -109,6 +132,9 @@ def start_synchronization(plane: Plane, call: Call, route: Route) -> bool:
     if not check_target_rank(plane, window, rank):
         return False
     fence_memory()
+    if variant == constants.LOCK and call.key < 0:  # The lock of a file in atomic mode.
+        call.completed_count = _LOCK_IS_QUEUED
+        return True
     state, stop = (
         window.state,
         rank + 1 if route.is_for_one_rank else window.communicator.transport.size,
@@ -141,7 +167,7 @@ def _has_replied(window: Window, variant: int, rank: int) -> bool:
         return target.access != states.AWAITS_LOCK
     if variant == constants.BEGIN_ACCESS:
         return target.access != states.AWAITS_POST
-    return target.flush_count == 0
+    return target.flush_count <= 0  # A shadow may have the next confirmation already.
 
 
 @native
@@ -171,11 +197,21 @@ def try_synchronization(plane: Plane, call: Call, route: Route) -> bool:
         if route.is_immediate:
             Int32Array(call.arguments[1])[0] = has_ended
         return has_ended or route.is_immediate
-    stop = (
-        _get_rank(call, route) + 1 if route.is_for_one_rank else window.communicator.transport.size
-    )
+    rank = _get_rank(call, route) if route.is_for_one_rank else 0
+    stop = rank + 1 if route.is_for_one_rank else window.communicator.transport.size
+    if call.completed_count == _LOCK_IS_QUEUED:
+        if get_target(window, rank).access != states.NO_ACCESS:
+            return False
+        _lock_target(plane, call, route, window, rank)
+        call.completed_count = rank
     while call.completed_count < stop:
         if not _has_replied(window, variant, call.completed_count):
             return False
         call.completed_count += 1
+    is_end = variant == constants.UNLOCK or variant == constants.END_ACCESS
+    if is_end or (variant == constants.FENCE and not call.request):
+        finish_orphans(plane)  # This unpacks the replies, which precede the confirmations.
+    if is_end and _announce_end(plane, window, rank, stop):
+        call.completed_count = rank
+        return False
     return variant != constants.FENCE or _try_barrier(plane, call, window)

@@ -12,6 +12,9 @@ SHARED_LOCK_MESSAGE, EXCLUSIVE_LOCK_MESSAGE, LOCK_ALL_MESSAGE = range(8, 11)
 REPLACE, NO_OPERATION = -1, -2
 # The values of `Target.access`. From `STARTED` on, the rank may access the target.
 NO_ACCESS, AWAITS_POST, AWAITS_LOCK, STARTED, LOCKED, LOCKED_WITHOUT_CHECK = range(6)
+# The values of `Target.access` while the end of an epoch is not announced yet. With the last one,
+# a flush has confirmed all accesses, so the call does not wait for the unlock's confirmation.
+COMPLETING, UNLOCKING, UNLOCKING_AFTER_FLUSH = -1, -2, -3
 NO_REPLY, UNBOUNDED = -1, -1
 
 

@@ -22,6 +22,7 @@ _ERRORS = {
     constants.DATATYPE_ERROR: (_TYPE, "invalid or uncommitted datatype {handle:#x}"),
     constants.OPERATION_ERROR: (_OP, "invalid reduction operation {handle:#x}"),
     constants.OPERAND_ERROR: (_OP, "operation {handle:#x} is not defined for the datatype"),
+    constants.ELEMENT_ERROR: (_TYPE, "the numbers of sendtype and of recvtype differ in size"),
     constants.COUNT_ERROR: (_COUNT, "invalid count={value}"),
     constants.BUFFER_ERROR: (_BUFFER, "a buffer with count={value} is a null pointer"),
     constants.IN_PLACE_ERROR: (_BUFFER, "MPI_IN_PLACE is not valid for this buffer"),
@@ -70,6 +71,20 @@ def describe_mismatch(engine: Engine, own: Header, source: int, message: Header)
         f"rank {source} called {diagnosis.describe_header(message)} (collective call "
         f"{message.tag + 1} on this communicator)."
     )
+
+
+def describe_unmatched_call(engine: Engine) -> str | None:
+    """Describe a collective's message that the rank has not received by the end of MPI_Finalize."""
+    if mismatch := diagnosis.find_mismatch(engine):
+        return describe_mismatch(engine, *mismatch)
+    if message := diagnosis.find_unreceived_message(engine):
+        return (
+            f"Mismatched collectives: rank {message.peer_rank} called "
+            f"{diagnosis.describe_header(message.header)} (collective call "
+            f"{message.header.tag + 1} on this communicator), but no call of rank {engine.rank} "
+            "has received its message."
+        )
+    return None
 
 
 def describe_wait(plane: Plane, name: str, request_handle: int) -> str:

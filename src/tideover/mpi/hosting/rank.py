@@ -168,6 +168,8 @@ class Rank:
                 )
             case constants.BLOCKED_REQUEST:
                 self._report_blocked(process, process.memory.read_structure(client.Call, argument))
+            case constants.FINALIZED_REQUEST if problem := messages.describe_unmatched_call(engine):
+                self.fail(problem)
             case constants.FINALIZED_REQUEST:
                 self.is_finalized = True
                 process.send_reply()
@@ -220,7 +222,8 @@ class Rank:
                 inputs = stage.arguments[: outcome.input_count]
                 process.cache.add_query(stage.name, stage.binding, inputs, stage.outputs)
             outcome = 0
-        if outcome == 0 and stage.name in ("Init", "Init_thread"):
+        is_accepted = outcome == 0 or isinstance(outcome, calls.Invoke)  # Or the barrier is next.
+        if is_accepted and stage.name in ("Init", "Init_thread") and not self.is_initialized:
             self.is_initialized = True
             self.hand_over_backlogs()
             for connection, peer_rank in self.backlogs.sockets.items():

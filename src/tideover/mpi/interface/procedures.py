@@ -100,6 +100,8 @@ def _define_functions() -> Iterator[str]:
     yield from define_function("int", symbols, ["int64_t count"], body)
     body = 'return tideover_call("Wait_step", C_BINDING, NULL, 0);'
     yield from define_function("int", list_c_symbols("Wait_step", "MPIX"), [], body)
+    body = 'return tideover_call("Omit_barriers", C_BINDING, NULL, 0);'
+    yield from define_function("int", ["MPIX_Omit_barriers"], [], body)
 
 
 def _define_status_functions() -> Iterator[str]:

@@ -341,6 +341,7 @@ _INTERNAL = {
     "Create_section_type": "int aint[0] aint aint type >type",
     "Raise_error": "int string",
     "Raise_code": "int",
+    "Omit_barriers": "",
     "Refuse_call": "string",
 }
 # local_routines.h has a function `run_NAME` for each, which takes the converted arguments.

@@ -1,4 +1,4 @@
-"""Communicators. Members derive equal contexts by hashing, so only a split exchanges messages."""
+"""Communicators. Members derive equal contexts by hashing, so only a split exchanges data."""
 
 import hashlib
 from collections.abc import Sequence
@@ -17,7 +17,7 @@ from tideover.mpi.objects.context import (
 )
 from tideover.mpi.objects.groups import compare_members, get_group_rank
 from tideover.mpi.objects.infos import create_info
-from tideover.mpi.objects.tables import Communicator, Group, Info, Topology
+from tideover.mpi.objects.tables import PEER_BRIDGE_BIT, Communicator, Group, Info, Topology
 
 _FIRST_DERIVED_CONTEXT = 2**16
 
@@ -85,6 +85,7 @@ def remove_communicator(context: Context, communicator: Communicator) -> None:
     del context.tables.communicators[communicator.handle]
     context.tables.release_handle("comm", communicator.handle)
     context.call.invalidate(communicator.handle)
+    context.call.invalidate(communicator.handle | PEER_BRIDGE_BIT)
 
 
 def gather_integers(communicator: Communicator, values: Sequence[int], *state: object) -> Invoke:

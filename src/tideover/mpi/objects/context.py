@@ -7,7 +7,7 @@ a `Fatal`. After the first two it runs again with the same inputs, and with `Con
 
 import struct
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
@@ -29,12 +29,16 @@ class MpiError(Exception):
 
 @dataclass
 class Context:
-    """`group_size` is the number of consecutive ranks that share a node."""
+    """Attributes:
+    group_size: The number of consecutive ranks that share a node.
+    records: The values of `steps.record_value`.
+    """
 
     call: Call
     tables: Tables
     rank_count: int
     group_size: int
+    records: dict[str, int] = field(default_factory=dict)
 
     @property
     def abi(self) -> Abi:

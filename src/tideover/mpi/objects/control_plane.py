@@ -21,6 +21,7 @@ from tideover.mpi.interface.routines import ROUTINES, Routine
 # Importing a module registers its handlers.
 from tideover.mpi.objects import (  # noqa: F401
     attributes,
+    barriers,
     communicators,
     datatypes,
     environment,
@@ -46,6 +47,7 @@ from tideover.mpi.objects.context import HANDLERS, Context, Handler, MpiError
 from tideover.mpi.objects.tables import (
     BRIDGE_CONTEXT,
     BRIDGE_HANDLE,
+    PEER_BRIDGE_BIT,
     create_tables,
     decode_tables,
     encode_tables,
@@ -69,6 +71,8 @@ class RankControlPlane:
         context = self._create_context(call)
         if (code := errors.find_handled_code(context)) is not None:
             return code
+        if barriers.has_passed_final_barrier(context):
+            return call.result
         routine, handler = ROUTINES.get(call.name), HANDLERS.get(call.name)
         handler = handler or HANDLERS.get(call.name.removesuffix("_c"))
         if routine is None or handler is None:
@@ -100,9 +104,12 @@ class RankControlPlane:
     def describe_communicator(self, handle: int) -> CommunicatorDescriptor | None:
         if handle == BRIDGE_HANDLE:
             return CommunicatorDescriptor(BRIDGE_CONTEXT, tuple(range(self._rank_count)))
-        communicator = self._tables.communicators.get(handle)
+        communicator = self._tables.communicators.get(handle & ~PEER_BRIDGE_BIT)
         if communicator is None or not self._tables.is_active:
             return None
+        if handle & PEER_BRIDGE_BIT:
+            context = communicators.hash_integers((communicator.context, BRIDGE_CONTEXT))
+            return CommunicatorDescriptor(context, tuple(range(self._rank_count)))
         return topologies.describe_communicator(communicator)
 
     def describe_datatype(self, handle: int) -> DatatypeDescriptor | None:
@@ -135,7 +142,7 @@ def _run_handler(context: Context, routine: Routine, handler: Handler) -> Outcom
         return result
     write_outputs(context, routine, result)
     if not handler.is_cached:
-        return 0
+        return barriers.create_final_barrier(context, result) or 0
     return Cached(sum(not (item.direction or item.is_hidden) for item in routine.parameters))
 
 

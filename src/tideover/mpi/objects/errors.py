@@ -14,6 +14,7 @@ from tideover.mpi.objects.context import (
     create_callback,
     encode_state,
     register_handler,
+    unpack_integers,
 )
 from tideover.mpi.objects.tables import Communicator, ErrorHandler, File, Tables, UserError, Window
 
@@ -73,9 +74,16 @@ def _call_error_handler(
 
 
 def find_handled_code(context: Context) -> int | None:
-    """Return the call's result if its previous stage was the program's error handler."""
+    """Return the call's result if its previous stage was the program's error handler.
+
+    MPICH returns the code as that handler has left it, and Open MPI the original one.
+    """
     state = context.state
-    return int(state[1]) if state[:1] == [_HANDLED] else None
+    if state[:1] != [_HANDLED]:
+        return None
+    if state[1] and not context.is_open_mpi:
+        return unpack_integers(context.call.scratch)[0]
+    return int(state[1])
 
 
 @register_handler("Refuse_call", needs_init=False)

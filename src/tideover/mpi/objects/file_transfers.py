@@ -14,7 +14,7 @@ from tideover.mpi.interface.routines import FILE_TRANSFERS
 from tideover.mpi.objects import file_pointers
 from tideover.mpi.objects.collective_writes import Items, write_aggregated
 from tideover.mpi.objects.context import Context, check_argument, pack_integers, register_handler
-from tideover.mpi.objects.file_views import list_ranges
+from tideover.mpi.objects.file_views import compute_byte_offset, list_ranges
 from tideover.mpi.objects.files import check_access, check_random_access
 from tideover.mpi.objects.steps import (
     DATA,
@@ -23,10 +23,12 @@ from tideover.mpi.objects.steps import (
     check_result,
     create_file_error,
     create_system_call,
+    gather_words,
+    record_value,
     register_steps,
 )
 from tideover.mpi.objects.tables import Datatype, File
-from tideover.mpi.objects.type_maps import describe_map
+from tideover.mpi.objects.type_maps import TypeMap, describe_map, list_runs
 
 _NAME = re.compile(r"File_(i?)(read|write)(_at|_shared|_ordered|)(_all|)(_begin|)(?:_c)?")
 
@@ -53,13 +55,51 @@ def _write_status(context: Context, address: int, byte_count: int) -> None:
         context.write_integers(address, [byte_count % 2**32, byte_count >> 32 << 1], "I")
 
 
+def _reserve_range(file: File, count: int) -> int:
+    """Advance the individual pointer by `count` etypes, and return its earlier value."""
+    file.position += count
+    return file.position - count
+
+
+def _is_contiguous(type_map: TypeMap) -> bool:
+    return len(list_runs(type_map)) == 1 and type_map.size == type_map.extent
+
+
+def _stops_at_end(context: Context, file: File, datatype: Datatype) -> bool:
+    """Return whether a short read that is not interleaved advances the pointer only by its bytes.
+
+    That follows MPICH. Otherwise the pointer advances by the requested count.
+    """
+    if context.is_open_mpi or not all(map(_is_contiguous, (file.view.filetype, datatype.type_map))):
+        return False
+    is_alone = len(context.tables.communicators[file.communicator].members) == 1
+    return "_iread" not in context.call.name or ("_all" in context.call.name and is_alone)
+
+
+def _compare_reads(
+    context: Context, file: File, position: int, byte_count: int, result: int
+) -> Steps[tuple[int, bool]]:
+    """Like `agree_on_error`. Also return whether the ranks' ranges interleave, as ROMIO decides."""
+    start = compute_byte_offset(file.view, position)
+    last_position = position + (byte_count - 1) // file.view.etype.size
+    end = start - 1
+    if byte_count:
+        end = compute_byte_offset(file.view, last_position) + file.view.etype.size - 1
+    communicator = context.tables.communicators[file.communicator]
+    words = yield from gather_words(communicator, (min(result, 0), start, end))
+    rows = zip(words[2::3], words[4::3], words[5::3], strict=False)
+    return min(words[::3]), any(
+        previous > first and first <= last for previous, first, last in rows
+    )
+
+
 @register_steps(*FILE_TRANSFERS)
 def transfer_data(context: Context, file: File, *inputs: Any) -> Steps[int | None]:
     """`inputs` are the offset, if the routine has one, the address, the count and the datatype."""
     match = _NAME.fullmatch(context.call.name)
     assert match is not None
     is_nonblocking, direction, pointer, is_collective, is_split = match.groups()
-    position = inputs[0] if pointer == "_at" else file.position
+    position = inputs[0] if pointer == "_at" else 0
     address, count, datatype = inputs[-3:]
     byte_count, etype_size = count * datatype.type_map.size, file.view.etype.size
     check_access(file, is_write=direction == "write")
@@ -76,6 +116,9 @@ def transfer_data(context: Context, file: File, *inputs: Any) -> Steps[int | Non
         )
     else:
         check_random_access(file)
+    if not pointer:  # Another thread may use the pointer before this call's next stage.
+        reserve = functools.partial(_reserve_range, file, byte_count // etype_size)
+        position = record_value(context, "position", reserve)
     byte_count, result = byte_count if file.view.filetype.size else 0, None
     get_items = functools.partial(_describe_items, address, count, datatype)
     if direction == "write" and is_collective and not is_nonblocking and not file.is_atomic:
@@ -87,13 +130,21 @@ def transfer_data(context: Context, file: File, *inputs: Any) -> Steps[int | Non
             1,
         )
         yield from file_pointers.unlock_file(file)
-    result = result or 0
-    if (is_collective or pointer == "_ordered") and not is_nonblocking:
+    result, is_interleaved = result or 0, False
+    is_pointer_read = direction == "read" and is_collective and not (pointer or is_nonblocking)
+    if is_pointer_read and context.tables.has_barriers:
+        error, is_interleaved = yield from _compare_reads(
+            context, file, position, byte_count, result
+        )
+        result = error or result
+    elif (is_collective or pointer == "_ordered") and not is_nonblocking:
         # Programs expect it to be ordered like ROMIO's exchange.
         result = (yield from agree_on_error(file.communicator, result)) or result
+    is_short = result < byte_count and not pointer
+    if is_short and (result < 0 or (not is_interleaved and _stops_at_end(context, file, datatype))):
+        unused_count = byte_count // etype_size - max(result, 0) // etype_size
+        file.position = max(file.position - unused_count, 0)
     check_result(result, file.path)
-    if not pointer:
-        file.position += result // etype_size
     if is_nonblocking:
         return context.call.create_request(result)
     if is_split:

@@ -22,7 +22,14 @@ from tideover.mpi.objects.steps import (
     invoke_routine,
     register_steps,
 )
-from tideover.mpi.objects.tables import BRIDGE_HANDLE, Communicator, ErrorHandler, Group, Info
+from tideover.mpi.objects.tables import (
+    BRIDGE_HANDLE,
+    PEER_BRIDGE_BIT,
+    Communicator,
+    ErrorHandler,
+    Group,
+    Info,
+)
 
 _TAG_COUNT = 2**31
 
@@ -75,7 +82,8 @@ def create_intercommunicator(
         check_ranks([remote_leader], len(peers))
         check_argument(tag >= 0, f"The tag {tag} is negative.", ErrorClass.TAG)
         envelope = peers[remote_leader], tag
-        arguments = *buffer, *envelope, *envelope, BRIDGE_HANDLE, STATUS_IGNORE
+        bridge = peer.handle | PEER_BRIDGE_BIT if context.tables.has_barriers else BRIDGE_HANDLE
+        arguments = *buffer, *envelope, *envelope, bridge, STATUS_IGNORE
         words = yield from invoke_routine("Sendrecv_replace", *arguments, words=words)
     words = yield from invoke_routine("Bcast", *buffer, leader, local.handle, words=words)
     remote_members = _decode_members(words, local.members)

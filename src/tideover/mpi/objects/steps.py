@@ -1,7 +1,8 @@
 """Runs a routine that is a generator of system calls and communication in the rank.
 
 Only the steps' results are kept between the stages, and each stage replays the generator with
-them. So a generator changes the tables only after its last step.
+them. So a generator changes the tables only after its last step, or in `record_value`. Other
+threads run between two stages.
 """
 
 import errno
@@ -50,10 +51,12 @@ def is_replaying(context: Context) -> bool:
 
 
 def run_steps(context: Context, steps: Steps[_Result]) -> _Result | Invoke | Callback:
-    results: list[Words] = []
+    results: list[Any] = []
     if is_replaying(context):
         context.check_invoked_routine()
         _, word_count, *results = context.state
+        if results and isinstance(records := results[-1], dict):
+            context.records, results = records, results[:-1]
         results.append(unpack_integers(context.call.scratch[: 8 * word_count], "q"))
     try:
         create_step, word_count = next(steps)
@@ -63,8 +66,15 @@ def run_steps(context: Context, steps: Steps[_Result]) -> _Result | Invoke | Cal
         value: _Result = stop.value
         return value
     step = create_step()
-    step.state = encode_state(_REPLAYING, word_count, *results)
+    step.state = encode_state(_REPLAYING, word_count, *results, context.records)
     return step
+
+
+def record_value(context: Context, name: str, compute_value: Callable[[], int]) -> int:
+    """Call `compute_value` only in the first stage that gets here. Later ones get its result."""
+    if name not in context.records:
+        context.records[name] = compute_value()
+    return context.records[name]
 
 
 def register_steps(*names: str) -> Callable[[Callable[..., Steps[Any]]], Callable[..., Any]]:

@@ -22,8 +22,11 @@ _FIRST_HANDLES = {
     "win": 0xA0000000,
     "keyval": 0xA4000000,
 }
-# A hidden communicator of all ranks, for the leaders of a new intercommunicator.
+# A hidden communicator of all ranks, for the routines that have no parent.
 BRIDGE_HANDLE, BRIDGE_CONTEXT = 0x44000002, 8
+# A communicator's handle with this bit is a hidden one of all ranks, whose context derives from
+# that communicator's. The leaders of a new intercommunicator use that of their peer communicator.
+PEER_BRIDGE_BIT = 0x02000000
 
 
 class Attribute(Struct, omit_defaults=True):
@@ -207,6 +210,10 @@ class Tables(Struct, omit_defaults=True):
     datatypes: A predefined one is added at its first use.
     file_error_handler: That of MPI_FILE_NULL, which a new file inherits.
     error_messages: Those of the latest error codes.
+    has_barriers: Routines end with the barriers of `barriers.py`, leaders use
+        `PEER_BRIDGE_BIT`, and MPI_File_read_all exchanges its ranges. All ranks must agree, so it
+        stays False in the images of an earlier release, in which some ranks may be past such a
+        call and others before it.
     """
 
     version: int
@@ -231,6 +238,7 @@ class Tables(Struct, omit_defaults=True):
     error_count: int = 0
     handle_counts: dict[str, int] = {}
     free_handles: dict[str, list[int]] = {}
+    has_barriers: bool = False
 
     @property
     def is_active(self) -> bool:
@@ -257,7 +265,7 @@ def _list_ranks(rank_count: int) -> tuple[int, ...]:
 
 
 def create_tables(rank: int, rank_count: int) -> Tables:
-    tables = Tables(FORMAT_VERSION)
+    tables = Tables(FORMAT_VERSION, has_barriers=True)
     for name, context, members in (
         ("COMM_WORLD", 2, _list_ranks(rank_count)),
         ("COMM_SELF", 4, (rank,)),

@@ -136,7 +136,7 @@ def create_struct(
     if marked and not context.is_open_mpi:  # MPICH resizes the struct of the other fields.
         fields = _create_map(context, [item for item in blocks if item[2].handle not in markers])
         bounds = marked.get(markers[0], fields.bounds[0]), marked.get(markers[1], fields.bounds[1])
-        type_map = replace(type_map, bounds=bounds)
+        type_map = replace(type_map, bounds=bounds, true_bounds=fields.true_bounds)
     return _add_derived(context, type_map, "STRUCT", None, [count, *lengths], displacements)
 
 

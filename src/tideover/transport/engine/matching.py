@@ -30,6 +30,9 @@ from tideover.transport.messages import ACKNOWLEDGEMENT_CONTEXT, ANY_SOURCE, ANY
 
 WINDOW_CONTEXT = 6  # That of one-sided calls. No receive matches its messages.
 _ELEMENT_TYPE_MASK = 0xFF00  # In `Header.call`; see `schedules.pack_call`.
+# The size of the numbers of each of `messages.ELEMENT_TYPE_NAMES`, with 3 bits for each logarithm.
+_NUMBER_SIZES = 1, 1, 1, 2, 4, 8, 1, 2, 4, 8, 2, 4, 8, 16, 4, 8, 16
+_NUMBER_SIZE_CODES = sum(size.bit_length() << 3 * index for index, size in enumerate(_NUMBER_SIZES))
 
 
 @native
@@ -150,11 +153,28 @@ def store_payload(engine: Engine, link: Link, address: int, available_size: int)
 
 
 @native
+def _get_element_type(header: Header) -> int:
+    code = header.call & _ELEMENT_TYPE_MASK
+    return -1 if code == _ELEMENT_TYPE_MASK else code >> 8
+
+
+@native
+def is_same_element(first: int, second: int) -> bool:
+    """Return whether the numbers of two element types have one size. -1 matches every type.
+
+    Programs pass, for example, MPI_INT for MPI_UNSIGNED, or two reals for a complex number.
+    """
+    if first < 0 or second < 0:
+        return True
+    return _NUMBER_SIZE_CODES >> 3 * first & 7 == _NUMBER_SIZE_CODES >> 3 * second & 7
+
+
+@native
 def is_same_call(first: Header, second: Header) -> bool:
-    """Compare two signatures. An element type of -1 matches every type."""
-    difference, mask = first.call ^ second.call, _ELEMENT_TYPE_MASK
-    if first.call & mask == mask or second.call & mask == mask:
-        difference &= ~mask
+    """Compare two signatures."""
+    difference = first.call ^ second.call
+    if difference and is_same_element(_get_element_type(first), _get_element_type(second)):
+        difference &= ~_ELEMENT_TYPE_MASK
     return not difference and first.call_size == second.call_size
 
 

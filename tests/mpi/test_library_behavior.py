@@ -1,0 +1,116 @@
+"""What MPICH and Open MPI do beyond the standard, and the errors in the use of collectives."""
+
+import re
+import sys
+
+import msgspec
+import pytest
+
+from tests.data_plane.harness import MpiJob, RankError, run_ranks
+from tests.mpi.harness import (
+    MPICH_4,
+    MPICH_5,
+    OPEN_MPI_5,
+    PROGRAMS,
+    build_program,
+    build_statements,
+    run_reference,
+    use_libraries,
+)
+from tests.mpi.test_programs import compare_with_library
+from tideover.mpi.objects.tables import create_tables, decode_tables, encode_tables
+
+
+@use_libraries(MPICH_5)
+def test_initialization_and_constructors_wait_for_all_ranks(library, tmp_path):
+    source = PROGRAMS / "constructors.c"
+    names = re.findall(r"^ +CHECK\((\w+)", source.read_text(), re.MULTILINE)
+    command = [build_program(library, source, tmp_path)]
+    with MpiJob(command, 2, 1, working_directory=tmp_path) as job:
+        for name in names:
+            job.wait_until((tmp_path / f"{name}.started").exists)
+            job.serve_once(0)  # Rank 0 has withdrawn its report of the previous call.
+            job.wait_until(lambda: job.blocked.get(0))
+            (tmp_path / name).touch()
+
+        assert job.finish() == ["", ""]
+        assert job.get_steps() == [0, 0]
+
+
+def test_tables_of_format_3_have_no_barriers():
+    fields = msgspec.msgpack.decode(encode_tables(create_tables(0, 2)))
+    assert fields.pop("has_barriers")
+    assert not decode_tables(msgspec.msgpack.encode(fields)).has_barriers
+
+
+@pytest.mark.parametrize("rank_count", [1, 2])
+@use_libraries(MPICH_5)
+def test_file_pointer_after_a_short_read(library, rank_count, tmp_path):
+    names = "Read", "Read_all", "Iread", "Iread_all", "Read_all_begin"
+    command = [sys.executable, PROGRAMS / "short_reads.py", *names]
+    compare_with_library(library, command, rank_count, tmp_path)
+
+
+def check_output(library, executable, directory, expected):
+    assert run_reference(library, [executable], 1, directory) == expected
+    assert run_ranks([executable], 1, working_directory=directory) == [expected]
+
+
+@use_libraries(MPICH_4)
+def test_true_extent_omits_the_bound_markers(library, tmp_path):
+    source = tmp_path / "model.f90"
+    source.write_text("""include 'mpif.h'
+        integer(MPI_ADDRESS_KIND) :: offsets(3) = [-8, 0, 24], lower_bound, extent
+        call MPI_Init(ierror)
+        call MPI_Type_create_struct(3, [1, 1, 1], offsets, [MPI_LB, MPI_REAL8, MPI_UB], new, ierror)
+        call MPI_Type_get_true_extent(new, lower_bound, extent, ierror)
+        print '(i0, x, i0)', lower_bound, extent
+        call MPI_Finalize(ierror)
+        end""")
+    check_output(library, build_program(library, source, tmp_path), tmp_path, "0 8\n")
+
+
+@use_libraries(MPICH_5, OPEN_MPI_5)
+def test_error_handler_may_change_the_code(library, tmp_path):
+    statements = """void clear_error(void *handle, int *code, ...) { *code = 0; }
+        MPI_Errhandler handler;
+        MPI_File_create_errhandler((void *)clear_error, &handler);
+        MPI_File_set_errhandler(MPI_FILE_NULL, handler);
+        printf("%d ", !MPI_File_delete("absent", MPI_INFO_NULL));
+        MPI_Comm_create_errhandler((void *)clear_error, &handler);
+        MPI_Comm_set_errhandler(world, handler);
+        printf("%d", !MPI_Send(&value, 1, MPI_INT, 9, 0, world))"""
+    executable = build_statements(library, tmp_path, statements)
+    expected = run_reference(library, [executable], 1, tmp_path)
+    assert run_ranks([executable], 1, working_directory=tmp_path) == [expected]
+
+
+GATHER = """double data[4] = {0}, all[4];
+    MPI_Gatherv(data, %s, all, (int[]){2, 2}, (int[]){0, 2}, MPI_DOUBLE, 0, world)"""
+
+
+@pytest.mark.parametrize(
+    ("statements", "message"),
+    [
+        ("MPI_Bcast(&value, 1, MPI_INT, rank, world)", r"Mismatched .*root=\d.*root=\d"),
+        (
+            "MPI_Bcast(&value, 1, MPI_INT, rank, world);"
+            "for (int index = 0; index < 2000; index++) MPI_Barrier(world)",
+            r"Mismatched collectives: rank \d called Bcast\(root=\d",
+        ),
+        (GATHER % "2, rank ? MPI_FLOAT : MPI_DOUBLE", "Mismatched .*float64.*float32"),
+        (GATHER % "2, MPI_FLOAT", "MPI_ERR_TYPE.*differ in size"),
+    ],
+    ids=["roots", "early roots", "remote type", "local type"],
+)
+@use_libraries(MPICH_5)
+def test_mismatched_collectives_stop_the_job(library, statements, message, tmp_path):
+    with pytest.raises(RankError, match=message):
+        run_ranks([build_statements(library, tmp_path, statements)], 2, 1)
+
+
+@use_libraries(MPICH_5)
+def test_other_types_with_the_same_bytes_are_accepted(library, tmp_path):
+    sides = "0, MPI_INT", "16, MPI_BYTE", "2, MPI_LONG", "1, MPI_C_DOUBLE_COMPLEX"
+    statements = "".join(f"{{ {GATHER % side}; }}" for side in sides) + 'puts("done")'
+    assert run_ranks([build_statements(library, tmp_path, statements)], 2, 1) == ["done\n"] * 2
