@@ -11,6 +11,7 @@ import re
 import sys
 import textwrap
 import types
+import warnings
 import weakref
 
 import numba
@@ -90,6 +91,34 @@ def test_change_of_the_state_or_a_library_is_not_named(load_program, setup, step
     module, program = load_program(setup)
     exec(step, vars(module))
     assert program.find_changes([]).names == []
+
+
+@pytest.mark.parametrize(
+    ("value", "change"),
+    [
+        ("datetime.datetime(2000, 1, 1)", "+ datetime.timedelta(1)"),
+        ("decimal.Decimal(1)", "+ 1"),
+        ("pathlib.Path('a')", "/ 'b'"),
+        ("np.datetime64('2000-01-01')", "+ 1"),
+        ("pd.Timestamp(0)", "+ pd.Timedelta(1)"),
+        ("(datetime.date(2000, 1, 1),)", "[0] + datetime.timedelta(1),"),
+    ],
+)
+def test_new_value_at_a_freed_address_is_named(load_program, value, change):
+    module, program = load_program(f"import datetime, decimal, pathlib\nvalue = {value}")
+    for _ in range(8):
+        exec(f"value = value{change}", vars(module))
+        assert program.find_changes([]).names
+
+
+def test_replaced_file_is_closed_as_without_the_walk(load_program, tmp_path):
+    setup = f"import csv\nwriter = csv.writer(open({str(tmp_path / 'rows')!r}, 'w'))"
+    module, program = load_program(setup)
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore", ResourceWarning)
+        exec("writer.writerow([1]); writer = None", vars(module))
+    assert (tmp_path / "rows").read_text() == "1\n"
+    assert program.find_changes([]).names == ["model.writer"]
 
 
 def test_discarded_array_is_carried_over(load_program):

@@ -4,13 +4,18 @@ import functools
 import os
 import shlex
 import stat
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
+
+import msgspec
 
 from tideover.archive.reader import CheckpointReader
+from tideover.archive.run_directory import RunDirectory
 from tideover.checkpoint.piece import PieceLabel
 from tideover.filesystem.content.chunks import download_chunk, get_chunk_key, verify_chunk
 from tideover.filesystem.content.piece import GroupManifest, read_piece
-from tideover.filesystem.manifest import PublishedFile, open_entry_table, open_inode_table
+from tideover.filesystem.inputs.records import InputDirectory
+from tideover.filesystem.inputs.registry import InputRegistry
+from tideover.filesystem.manifest import PublishedFile, open_inode_table
 from tideover.filesystem.publication.manifests import map_in_threads
 from tideover.filesystem.publication.output_tree import FileContents, OutputTree
 from tideover.filesystem.records import Inode, Name, is_private
@@ -25,10 +30,11 @@ class CheckpointFiles:
     Attributes:
         settings: The job's directories.
         manifests: By group.
+        inputs: The job's records of the host.
     """
 
     def __init__(self, checkpoint: CheckpointReader) -> None:
-        job, self._store = checkpoint.job.description, checkpoint.job.store
+        job, self.store = checkpoint.job.description, checkpoint.job.store
         self.settings = FileServerSettings(
             job_id=job.job_id,
             group=0,
@@ -43,6 +49,9 @@ class CheckpointFiles:
         self._metadata = [
             [self._chunks[digest] for digest in item.metadata] for item in self.manifests
         ]
+        self.inputs = InputRegistry(
+            self.store, self.settings, self.manifests[0].input_scope, _ignore
+        )
 
     def _read_manifest(self, checkpoint: CheckpointReader, group: int) -> GroupManifest:
         """Keep the segments, and the chunks that only the piece has."""
@@ -51,40 +60,33 @@ class CheckpointFiles:
         piece = read_piece(checkpoint.download_piece(group, index), label)
         segment_digests = {*piece.manifest.metadata, *piece.manifest.contents}
         for digest, data in piece.chunks.items():
-            if digest in segment_digests or self._store.get_size(get_chunk_key(digest)) != len(
-                data
-            ):
+            if digest in segment_digests or self.store.get_size(get_chunk_key(digest)) != len(data):
                 verify_chunk(digest, data, "the piece")
                 self._chunks[digest] = bytes(data)
         return piece.manifest
 
     def open_contents(self) -> FileContents:
         """Return the reader of the results of `list_files`."""
-        return FileContents(self._store, self.settings, self.manifests, self._chunks, _ignore)
+        return FileContents(self.store, self.settings, self.manifests, self._chunks, _ignore)
 
     def open_output(self) -> OutputTree:
         """Return the files as `output/` would have them."""
-        return OutputTree(self._store, self.settings, self.manifests, self._chunks, _ignore)
+        return OutputTree(self.store, self.settings, self.manifests, self._chunks, _ignore)
 
     def read_chunk(self, digest: bytes) -> bytes:
         """Return a verified chunk."""
-        return self._chunks.get(digest) or download_chunk(self._store, digest)
+        return self._chunks.get(digest) or download_chunk(self.store, digest)
 
     def list_files(self) -> list[PublishedFile]:
         """Return what the job has created or changed in its shared directories."""
         return sorted(self.open_contents().list_files(), key=lambda file: file.path)
 
-    def list_removed_paths(self) -> list[bytes]:
-        """Return the inputs that the job has removed or renamed."""
-        tables = list(map(TableSet, self._metadata))
-        inodes = {key: item for group in tables for key, item in open_inode_table(group).items()}
-        names = (
-            name
-            for group in tables
-            for name, entry in open_entry_table(group).items()
-            if not entry.inode and not is_private(name[0])
-        )
-        return sorted(filter(None, (_resolve_name(inodes, name) for name in names)))
+    def read_run_directory(self, roots: Collection[bytes]) -> RunDirectory:
+        """Return the trees of the shared directories `roots`."""
+        index = self.inputs.create_index() if self.inputs.has_index() else {}
+        decode = msgspec.msgpack.Decoder(InputDirectory).decode
+        inputs = {path: decode(data) for path, data in index.items()}
+        return RunDirectory(self._metadata, inputs, roots)
 
     def list_private_files(self, group: int, start_time_ns: int) -> Iterator[bytes]:
         """Yield the private files that `group` has written since a time. A removed one is b""."""

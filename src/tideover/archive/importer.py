@@ -13,22 +13,23 @@ from collections.abc import Callable, Iterator
 import msgspec
 from msgspec.structs import replace
 
+from tideover.archive.file_copies import FileCopier
 from tideover.archive.files import CheckpointFiles
 from tideover.archive.indexes import RankImage
 from tideover.archive.initial_commit import upload_bytes
 from tideover.archive.reader import CheckpointReader
+from tideover.archive.run_directory import RunDirectory, TreeFile
+from tideover.archive.staged_files import HiddenInputs, StagedFiles, list_changed_paths
+from tideover.checkpoint.piece import PieceLabel, PieceReader
 from tideover.errors import ConfigurationError
-from tideover.filesystem.content.chunks import get_chunk_key, upload_chunk
-from tideover.filesystem.initial_tables import REMOVED_MODE, ChunkRange, InitialFile
+from tideover.filesystem.initial_tables import REMOVED_MODE, InitialFile
 from tideover.filesystem.inputs.records import is_below
-from tideover.filesystem.manifest import PublishedFile
-from tideover.filesystem.publication.manifests import map_in_threads
-from tideover.filesystem.publication.output_tree import Part
 from tideover.filesystem.settings import IMPORT_DIRECTORY, FileServerSettings
 from tideover.image.records import SavedFile
 from tideover.job import records
 from tideover.mpi.hosting.saved_format import SavedRank
 from tideover.store.base import Store
+from tideover.supervisor.pieces import GroupState
 
 MAX_LISTED_COUNT = 10
 
@@ -45,24 +46,25 @@ class CheckpointImport:
     ) -> None:
         self._source, self._settings, self._is_state_only = source, settings, is_state_only
         self._files = CheckpointFiles(source)
-        old, new = (
-            (item.output_directory, *item.shared_directories)
-            for item in (self._files.settings, settings)
-        )
-        if len(old) > len(new):
-            raise ConfigurationError(
-                f"that job has {len(old) - 2} of --job-directory, so this one needs as many"
-            )
-        self._roots = sorted(zip(old, new, strict=False), key=lambda pair: -len(pair[0]))
+        pairs = _pair_directories(self._files.settings, settings)
+        self._roots = sorted(pairs.items(), key=lambda pair: -len(pair[0]))
+
+    @functools.cached_property
+    def _tree(self) -> RunDirectory:
+        return self._files.read_run_directory([os.fsencode(old) for old, _ in self._roots])
+
+    @functools.cached_property
+    def _staged_files(self) -> StagedFiles:
+        excluded_paths = set(map(os.fsencode, self._settings.hidden_paths))
+        find_span_digest = self._files.inputs.find_span_digest
+        return StagedFiles(self._tree, self._map_path, find_span_digest, excluded_paths)
+
+    def get_hidden_inputs(self) -> HiddenInputs:
+        """Return the paths at which the new job does not see this machine's file."""
+        return self._staged_files.hidden_inputs
 
     def check_source(self, group_count: int) -> None:
         """Raise the refusals that the first `group_count` groups give."""
-        for file in self._files.list_files():
-            if stat.S_ISDIR(file.mode) and file.host_path not in (None, file.path):
-                raise ConfigurationError(
-                    f"that job has renamed an input directory to {os.fsdecode(file.path)}, which "
-                    "an import cannot repeat"
-                )
         for group in range(group_count if self._source.has_state else 0):
             for _ in self._iterate_ranks(group):
                 pass
@@ -75,7 +77,7 @@ class CheckpointImport:
             path = os.path.join(import_directory, os.fsencode(name))
             return InitialFile(path, stat.S_IFREG | 0o644, 0, upload_bytes(store, data, consume))
 
-        removed_paths = list(filter(None, map(self._map_path, self._files.list_removed_paths())))
+        removed_paths = self._staged_files.removed_paths
         if not source.has_state:
             removals = [InitialFile(path, REMOVED_MODE, 0) for path in removed_paths]
             return [*self._copy_files(store, consume, self._map_path), *removals]
@@ -85,7 +87,11 @@ class CheckpointImport:
                 consume(0)
                 state, record = image.get_state(), image.index.record
                 open_files = [
-                    replace(file, path=self._map_path(file.path) or file.path)
+                    replace(
+                        file,
+                        path=self._map_path(file.path) or file.path,
+                        initial_path=self._map_path(file.initial_path or b"") or file.initial_path,
+                    )
                     for file in record.open_files
                 ]
                 record = replace(record, identities=state.identities, open_files=open_files)
@@ -101,7 +107,9 @@ class CheckpointImport:
                     create_file(key.format(rank=rank), item) for key, item in contents.items()
                 ]
         names = {f"root-{index}": new for index, (_, new) in enumerate(self._roots)}
-        description = records.ImportDescription(source.commit.step, names, removed_paths)
+        description = records.ImportDescription(
+            source.commit.step, names, removed_paths, checks_open_files=not self._is_state_only
+        )
         files.append(create_file(records.DESCRIPTION_NAME, msgspec.msgpack.encode(description)))
         stage_path = functools.partial(self._map_path, is_staged=True)
         return [*files, *self._copy_files(store, consume, stage_path)]
@@ -109,9 +117,9 @@ class CheckpointImport:
     def describe_result(self) -> str:
         """Say what carries over."""
         paths = [
-            self._map_path(file.path)
-            for file in self._files.list_files()
-            if not stat.S_ISDIR(file.mode) and b"/__pycache__/" not in file.path
+            self._map_path(path)
+            for path, item in self._tree.files.items()
+            if not stat.S_ISDIR(item.file.mode)
         ]
         items = f"its {len(paths)} file(s)"
         if self._source.has_state:
@@ -119,8 +127,21 @@ class CheckpointImport:
             text = f"at job.run, {items} carry over. Other variables and native memory do not"
         else:
             text = f"{items} carry over, and the program starts anew"
-        if hidden_paths := [os.fsdecode(path) for path in paths if os.path.lexists(path)]:
-            text += f". The source's version hides this machine's {_format_names(hidden_paths)}"
+        changed_paths = list_changed_paths(self.get_hidden_inputs())
+        if names := list(
+            map(os.fsdecode, filter(os.path.lexists, sorted({*paths} - {*changed_paths})))
+        ):
+            text += f". The source's version hides this machine's {_format_names(names)}"
+        if names := list(map(os.fsdecode, changed_paths)):
+            text += (
+                ". The source's version or its removal hides these files of this machine, which "
+                f"are new or modified since the source's launch: {', '.join(names)}"
+            )
+        if names := list(map(os.fsdecode, self._staged_files.visible_paths)):
+            text += (
+                ". The program sees these new files of this machine, where the source has removed "
+                f"or replaced a file or a directory: {_format_names(names)}"
+            )
         return text
 
     def _iterate_ranks(self, group: int) -> Iterator[tuple[int, RankImage]]:
@@ -137,6 +158,11 @@ class CheckpointImport:
                     f"the steps of rank {rank} have changed variables outside the state: "
                     f"{_format_names(record.changed_names)}. Keep such values in the state and "
                     "close such files within the step"
+                )
+            if record.may_have_read_stdin and self._count_read_stdin_bytes(group):
+                self._refuse(
+                    f"the steps of rank {rank} may have read standard input from a pipe. Give it "
+                    "as a file with `< FILE`, or read it to its end in set-up"
                 )
             start_time_ns = max(start_time_ns, record.start_time_ns)
             yield rank, image
@@ -164,6 +190,11 @@ class CheckpointImport:
                 "to the output directory"
             )
 
+    def _count_read_stdin_bytes(self, group: int) -> int:
+        label = PieceLabel(self._files.settings.job_id, self._source.commit.checkpoint_id, group, 0)
+        section = PieceReader(self._source.download_piece(group, 0), label).sections["group"]
+        return msgspec.msgpack.decode(section, type=GroupState).stdin_offset
+
     def _is_cache(self, path: bytes) -> bool:
         is_in_home = path.startswith(os.fsencode(f"{self._settings.home_directory}/."))
         temporary_directories = [
@@ -190,39 +221,51 @@ class CheckpointImport:
     def _copy_files(
         self, store: Store, consume: Callable[[int], None], map_path: Callable[[bytes], bytes]
     ) -> list[InitialFile]:
-        contents, digests = self._files.open_contents(), set[bytes]()
-        first_paths: dict[int, bytes] = {}
+        copier, first_paths = FileCopier(self._files, store, consume), dict[int, bytes]()
 
-        def convert_part(part: Part) -> Iterator[ChunkRange]:
-            if part.input_path:  # The job has changed only a part of an input.
-                yield from upload_bytes(store, contents.read_part(part), consume)
-            else:
-                digests.add(part.digest)
-                yield ChunkRange(part.size, part.digest, part.offset)
-
-        def convert_file(file: PublishedFile, path: bytes) -> InitialFile:
+        def convert_file(item: TreeFile) -> InitialFile:
+            file, path = item.file, map_path(item.file.path)
             if first_paths.setdefault(file.inode, path) != path:
                 return InitialFile(path, file.mode, 0, first_path=first_paths[file.inode])
-            parts = contents.describe_file(file).parts if stat.S_ISREG(file.mode) else []
-            ranges = tuple(item for part in parts for item in convert_part(part))
-            link_target = self._map_path(file.link_target) or file.link_target
-            return InitialFile(path, file.mode, file.mtime_ns, ranges, link_target)
+            return InitialFile(
+                path,
+                file.mode,
+                file.mtime_ns,
+                copier.copy_file(file) if stat.S_ISREG(file.mode) else (),
+                self._map_path(file.link_target) or file.link_target,
+                extended_attributes=item.extended_attributes,
+            )
 
-        def copy_chunk(digest: bytes) -> None:
-            consume(0)
-            if store.get_size(key := get_chunk_key(digest)) is None:
-                upload_chunk(store, digest, self._files.read_chunk(digest), consume)
-            else:
-                store.sync_keys([key])
-
-        files = [
-            convert_file(file, path)
-            for file in self._files.list_files()
-            # A cached module would be used if the changed program had its time and size.
-            if (path := map_path(file.path)) and b"__pycache__" not in path.split(b"/")
-        ]
-        map_in_threads(copy_chunk, digests - {b""})
+        files = list(map(convert_file, self._tree.files.values()))
+        copier.copy_chunks()
+        for path in self._staged_files.kept_directories:
+            status = os.lstat(self._map_path(path))
+            files.append(InitialFile(map_path(path), status.st_mode, status.st_mtime_ns))
         return files
+
+
+def _pair_directories(source: FileServerSettings, own: FileServerSettings) -> dict[str, str]:
+    """Return the new job's directory for each of the source's. Their order decides nothing."""
+    (old_launch, *old_paths), (new_launch, *new_paths) = (
+        item.shared_directories for item in (source, own)
+    )
+    pairs = {source.output_directory: own.output_directory, old_launch: new_launch}
+    for base in (old_launch, new_launch):  # The same path, or the same from the launch directory.
+        for old in old_paths:
+            path = os.path.normpath(os.path.join(base, os.path.relpath(old, old_launch)))
+            if old not in pairs and path in new_paths and path not in pairs.values():
+                pairs[old] = path
+    old_paths = [path for path in old_paths if path not in pairs]
+    new_paths = [path for path in new_paths if path not in pairs.values()]
+    if len(old_paths) == len(new_paths) == 1:
+        pairs[old_paths.pop()] = new_paths.pop()
+    if old_paths:
+        raise ConfigurationError(
+            f"that job has --job-directory {', '.join(old_paths)}, so this one needs as many. Give "
+            "each the same path, absolute or from the launch directory; at most one may move, and "
+            "then none may be added"
+        )
+    return pairs
 
 
 def _has_unfinished_message(rank: SavedRank) -> bool:

@@ -11,7 +11,15 @@ from tideover.filesystem.content.piece import Snapshot
 from tideover.filesystem.directories import Shards
 from tideover.filesystem.layout import Layout, Zone
 from tideover.filesystem.manifest import open_inode_table, open_stripe_table
-from tideover.filesystem.records import STRIPE_BYTES, Entry, Inode, Name, Placement
+from tideover.filesystem.records import (
+    STRIPE_BYTES,
+    Entry,
+    ExtendedAttributes,
+    Inode,
+    Name,
+    Placement,
+    compute_host_inode,
+)
 from tideover.filesystem.settings import FileServerSettings
 from tideover.filesystem.tables import TableSet
 
@@ -29,7 +37,7 @@ class ChunkRange(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class InitialFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A regular file, a directory or a symbolic link, as the type bits of `mode` say.
+    """A file of the type that `mode` has. A directory also shows the host's entries of `path`.
 
     Attributes:
         path: Absolute, and below a shared directory. Missing parents are created.
@@ -47,6 +55,7 @@ class InitialFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     input_path: bytes | None = None
     input_size: int = 0
     is_changed: bool = True
+    extended_attributes: ExtendedAttributes = ()
 
 
 class _GroupTables:
@@ -76,6 +85,8 @@ class InitialTables:
         for file in sorted(files, key=lambda item: (item.first_path is not None, item.path)):
             if file.path not in self._inodes:
                 self._add_file(file)
+            elif stat.S_ISDIR(file.mode):
+                self._set_anchor_attributes(file)
 
     def create_snapshot(self, group: int, input_scope: int) -> Snapshot:
         """Return the files' piece of `group`. `input_scope` selects the job's input records."""
@@ -85,6 +96,12 @@ class InitialTables:
 
     def _get_home(self, inode: int) -> _GroupTables:
         return self._groups[self._placement.get_home(inode)]
+
+    def _set_anchor_attributes(self, file: InitialFile) -> None:
+        inode = self._inodes[file.path]
+        record = self._get_home(inode).inodes[inode]
+        record.mode, record.extended_attributes = file.mode, file.extended_attributes
+        record.atime_ns = record.mtime_ns = record.ctime_ns = file.mtime_ns
 
     def _add_file(self, file: InitialFile) -> None:
         directory, basename = os.path.split(file.path)
@@ -98,16 +115,20 @@ class InitialTables:
         if file.mode == REMOVED_MODE:
             self._groups[owner].entries[name] = Entry(0, 0)
             return
-        inode = self._inodes[file.first_path] if file.first_path else self._add_inode(file, owner)
+        inode = self._inodes[file.first_path] if file.first_path else self._add_inode(file, name)
         record = self._get_home(inode).inodes[inode]
         record.names += (name,)
         self._inodes[file.path] = inode
         self._groups[owner].entries[name] = Entry(inode, stat.S_IFMT(record.mode))
 
-    def _add_inode(self, file: InitialFile, group: int) -> int:
+    def _add_inode(self, file: InitialFile, name: Name) -> int:
+        group = self._placement.get_entry_owner(*name)
         tables = self._groups[group]
-        serial = tables.counters["inodes"] = tables.counters.get("inodes", 0) + 1
-        inode = Placement(group, len(self._groups)).compute_new_inode(serial + 1, False)
+        if stat.S_ISDIR(file.mode):  # The names of a hard-linked input below it have this number.
+            inode = compute_host_inode(*name, False)
+        else:
+            serial = tables.counters["inodes"] = tables.counters.get("inodes", 0) + 1
+            inode = Placement(group, len(self._groups)).compute_new_inode(serial + 1, False)
         size = 0
         for item in file.ranges:
             for index, start, end in split_range(size, item.size) if item.digest else ():
@@ -129,5 +150,6 @@ class InitialTables:
             input_size=file.input_size,
             has_content=file.input_path is None,
             is_changed=file.is_changed,
+            extended_attributes=file.extended_attributes,
         )
         return inode

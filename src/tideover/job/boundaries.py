@@ -13,9 +13,9 @@ from tideover.errors import ProgramError
 from tideover.job import records
 from tideover.job.attributes import Attributes
 from tideover.job.discards import Discards
+from tideover.job.file_changes import InitialFiles
 from tideover.job.generators import encode_generators
 from tideover.job.index import index_value
-from tideover.job.open_files import describe_open_files, list_native_outputs
 from tideover.job.steps import StepCounter
 from tideover.job.variables import Variables, compute_state_digest
 from tideover.protocol.steps import Stage
@@ -40,6 +40,7 @@ class Boundaries:
             self.variables = Variables(state, functions)
             if self.variables.has_state_dicts:
                 self._attributes = Attributes(state)
+            self._files = InitialFiles(self.variables.has_object)
         except Exception as error:  # A restore needs no variables, so the job goes on.
             self.variables = _describe_error(error)
         self.is_until_active = False
@@ -47,6 +48,10 @@ class Boundaries:
         self._index_path = records.INDEX_PATH.format(rank=comm.rank)
         self._start_time_ns = time.time_ns()
         comm.Barrier()
+
+    def note_import(self) -> None:
+        """An import has opened some of set-up's descriptors again."""
+        self._files.update_identities()
 
     def mark_step(self, stage: Stage, step: int, *, has_called_until: bool = False) -> None:
         """Return once the rank may go on."""
@@ -89,8 +94,9 @@ class Boundaries:
                 record.changed_attributes = self._attributes.find_changes()
             record.outside_labels = list(changes.former_entries)
             record.generators = encode_generators()
-            record.open_files = describe_open_files()
-            record.changed_names += list_native_outputs(record.open_files)
+            record.open_files, names = self._files.find_changes()
+            record.changed_names += names[:MAX_NAME_COUNT]
+            record.may_have_read_stdin = self._files.may_have_read_stdin()
         except Exception as error:  # The timing of a checkpoint must not decide on a failure.
             record.obstacle = _describe_error(error)
             index.state = index.state or record.obstacle

@@ -134,6 +134,7 @@ class Job:
                 raise ProgramError(f"--restart-from cannot list the program's objects: {variables}")
             loader = self.import_class(self.comm, self._description, variables, self._discards)
             loader.run(advance, state)
+            boundaries.note_import()
         if count is not None:
             StepCounter().set_step_count(min(count, sys.maxsize))
         return boundaries

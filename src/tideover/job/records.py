@@ -16,12 +16,16 @@ STATE_NAME, SCRATCH_NAME, RECORD_NAME = "{rank}/state", "{rank}/scratch", "{rank
 
 
 class OpenFile(msgspec.Struct):
-    """A regular file that a rank has open at a step boundary.
+    """A regular file that a rank had open after set-up, at a step boundary.
 
     Attributes:
         position: In bytes, or with `counts_characters` in the characters that were read.
         has_file_object: It belongs to a file object of Python.
         pending_writes: Still in a buffer: each with its offset, or None if it is appended.
+        initial_path: Its path after set-up, if a step has renamed it.
+        is_advanced: The position is not set-up's. None if an earlier version has written this.
+        is_named: `path` still leads to it. If not, `path` is the one after set-up.
+        is_closed: A step has closed the file object that set-up has opened at `path`.
     """
 
     path: bytes
@@ -30,6 +34,10 @@ class OpenFile(msgspec.Struct):
     has_file_object: bool = True
     counts_characters: bool = False
     pending_writes: list[tuple[int | None, bytes]] = []
+    initial_path: bytes | None = None
+    is_advanced: bool | None = None
+    is_named: bool = True
+    is_closed: bool = False
 
 
 class ChangedAttribute(NamedTuple):
@@ -54,6 +62,7 @@ class RankRecord(msgspec.Struct):
         outside_labels: Those of the objects that have left the state, and that a variable holds.
         obstacle: Why no import is possible.
         changed_attributes: What the import must find after `load_state_dict()`.
+        may_have_read_stdin: A piped standard input is not provably as it was after set-up.
     """
 
     start_time_ns: int = 0
@@ -64,6 +73,7 @@ class RankRecord(msgspec.Struct):
     outside_labels: list[int] = []
     obstacle: str | None = None
     changed_attributes: list[ChangedAttribute] = []
+    may_have_read_stdin: bool = False
 
 
 class IndexedValue(msgspec.Struct):
@@ -97,8 +107,10 @@ class ImportDescription(msgspec.Struct):
     Attributes:
         roots: The job's directory that each directory of the import replaces, by name.
         removed_paths: The inputs that the source has removed.
+        checks_open_files: Set-up's open files must fit the source's.
     """
 
     step: int
     roots: dict[str, str]
     removed_paths: list[bytes] = []
+    checks_open_files: bool = False

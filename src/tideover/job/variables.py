@@ -1,7 +1,7 @@
 """Walks the program's variables: labels them after set-up, and names those that steps change.
 
-The walk runs none of the program's code and keeps no object alive. It cannot see native state, so
-its result serves only to refuse an import.
+The walk runs none of the program's code, and keeps only immutable values without parts alive, such
+as dates. It cannot see native state, so its result serves only to refuse an import.
 """
 
 import bisect
@@ -17,7 +17,7 @@ import sys
 import types
 import weakref
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -34,6 +34,7 @@ MAX_NAME_LENGTH = 120
 MAX_LABELLED_ITEM_COUNT = 1000
 ATOM_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
 CODE_TYPES = (types.FunctionType, types.CodeType, types.ModuleType, type)
+_CONTAINER_TYPES = (np.ndarray, dict, list, tuple, deque, set, frozenset, bytearray)
 # Their objects change without an effect on results. Open files continue at their positions.
 _OPAQUE_PACKAGES = frozenset(
     """_abc _csv _io _thread abc asyncio concurrent ctypes _ctypes h5netcdf h5py llvmlite logging
@@ -89,8 +90,12 @@ class Variables:
         self._entry_names: dict[int, str] = {}
         # The exception: `load_state_dict` would not give it the other object's attributes.
         self._references: dict[int, Callable[[], object]] = {}
+        # These show whether an id still is that of set-up's object.
+        self._identities: dict[int, Callable[[], object]] = {}
         for visit in self._walk():
             key, value = id(visit.value), visit.value
+            if reference := _create_identity(visit):
+                self._identities[key] = reference
             self._labels[key] = visit.label
             if type(value) not in ATOM_TYPES and not visit.is_base:
                 self._digests[key] = _compute_digest(visit)
@@ -100,6 +105,10 @@ class Variables:
                     self._references[key] = _create_reference(value)
                     self.has_state_dicts |= visit.is_in_state and has_own_state_dict(value)
         self._tokens = {name: _get_token(value) for name, value in self._list_roots()}
+
+    def has_object(self, value: object) -> bool:
+        """Return whether a variable reaches `value`. Call it before anything has changed."""
+        return id(value) in self._labels
 
     def get_labels(self) -> StateOrigins:
         """Return the labels, for encoding."""
@@ -121,7 +130,8 @@ class Variables:
 
     def find_changes(self, discarded_ranges: Iterable[Range]) -> Changes:
         """Compare the objects outside the state with set-up's."""
-        tokens = {name: _get_token(value) for name, value in self._list_roots()}
+        freed_ids = {key for key, reference in self._identities.items() if reference() is None}
+        tokens = {name: _get_token(value, freed_ids) for name, value in self._list_roots()}
         names = [
             name for name in tokens | self._tokens if tokens.get(name) != self._tokens.get(name)
         ]
@@ -151,7 +161,7 @@ class Variables:
                 continue  # Its holder has changed.
             if is_plain_array(value) and is_discarded(value):
                 changes.scratch_arrays.append(value)
-            elif _compute_digest(visit) != self._digests[key]:
+            elif _compute_digest(visit, freed_ids) != self._digests[key]:
                 names.append(visit.name)
         return changes._replace(names=list(dict.fromkeys(names)))
 
@@ -332,17 +342,35 @@ def _is_bulk(items: list[Any]) -> bool:
     return len(items) > MAX_LABELLED_ITEM_COUNT and ATOM_TYPES.issuperset(map(type, items))
 
 
-def _get_token(value: Any) -> int:
-    """Equal tokens mean equal immutable values, or the same object."""
+def _create_identity(visit: _Visit) -> Callable[[], object] | None:
+    """Return a reference that is None once another object may have the value's address.
+
+    An array or a container needs none, since its digest shows all of it. A reference would also
+    keep an array from being resized, or delay the finalizers of a container's items.
+    """
+    value, kind = visit.value, type(visit.value)
+    if kind in ATOM_TYPES or issubclass(kind, _CONTAINER_TYPES):
+        return None
+    if kind.__weakrefoffset__ or not (visit.children or is_mutable(kind)):
+        return _create_reference(value)
+    return None
+
+
+def _get_token(value: Any, freed_ids: Container[int] = ()) -> int:
+    """Equal tokens mean equal numbers or strings, or objects whose digests decide."""
     if type(value) in ATOM_TYPES:
         return xxhash.xxh3_64_intdigest(marshal.dumps(value, 2))
-    return hash(value.tobytes()) if issubclass(type(value), np.number | np.bool_) else id(value)
+    if issubclass(type(value), np.number | np.bool_):
+        return hash((value.dtype.str, value.tobytes()))
+    return 0 if id(value) in freed_ids else id(value)
 
 
-def _compute_digest(visit: _Visit) -> int:
-    """Hash an object's own content, and the identity of its children."""
-    tokens = [(key, _get_token(child)) for key, child in visit.children]
-    hasher = xxhash.xxh3_64(marshal.dumps(tokens, 2))
+def _compute_digest(visit: _Visit, freed_ids: Container[int] = ()) -> int:
+    """Hash an object's type and own content, and the identity of its children."""
+    tokens = [(key, _get_token(child, freed_ids)) for key, child in visit.children]
+    value, kind = visit.value, type(visit.value)
+    layout = (value.shape, value.strides, value.dtype.str) if kind is np.ndarray else ()
+    hasher = xxhash.xxh3_64(marshal.dumps((id(kind), layout, tokens), 2))
     hasher.update(read_content(visit.value))
     return hasher.intdigest()
 

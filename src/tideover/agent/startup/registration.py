@@ -5,6 +5,7 @@ import os
 import re
 import secrets
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -113,7 +114,7 @@ def register_job(
         differences = compare_identities(job, proposed.identity, settings)
     else:
         differences = describe_differences(identity, proposed.identity)
-    check_equal_jobs(job, proposed, differences)
+    check_equal_jobs(job, proposed, differences, is_extensible=lambda: _has_readable_commit(log))
     if settings and Check.SOFTWARE not in settings.ignored_checks and not settings.is_local_node:
         check_software(store, job.job_id, settings.hidden_paths, bool(tail and is_correctable))
     if tail and is_correctable:  # A correction need not change the identity.
@@ -127,7 +128,18 @@ def register_job(
     return job
 
 
-def check_equal_jobs(job: JobDescription, proposed: JobDescription, differences: list[str]) -> None:
+def _has_readable_commit(log: CommitLog) -> bool:
+    commits = tail.commits if (tail := log.read_tail()) else ()
+    return any(item.level == "store" and (item.is_boundary or item.is_final) for item in commits)
+
+
+def check_equal_jobs(
+    job: JobDescription,
+    proposed: JobDescription,
+    differences: list[str],
+    *,
+    is_extensible: Callable[[], bool] = lambda: True,
+) -> None:
     """Raise `ConfigurationError` for `differences` of the programs, or another layout or CPU."""
     if job.group_count != proposed.group_count:
         differences.append(f"--nodes was {job.group_count} and is now {proposed.group_count}")
@@ -146,7 +158,7 @@ def check_equal_jobs(job: JobDescription, proposed: JobDescription, differences:
             + "".join(f"  {difference}\n" for difference in differences)
             + "Undo the change to resume it, choose another --job, or discard its state with "
             + "--fresh."
-            + f" {advice}"
+            + f" {advice}" * is_extensible()
         )
     _check_cpu_features(job.cpu_features, proposed.cpu_features)
 

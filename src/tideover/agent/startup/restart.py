@@ -4,9 +4,11 @@ Ordering: all chunks and pieces are durable before record 1, and no node campaig
 """
 
 import contextlib
+import os
 import time
 from collections.abc import Callable, Iterator
 
+import msgspec
 import xxhash
 from msgspec.structs import replace
 
@@ -19,8 +21,10 @@ from tideover.archive.initial_commit import write_initial_commit
 from tideover.archive.leases import Leases
 from tideover.archive.migration.importer import ReleasedImport
 from tideover.archive.reader import CheckpointReader, StoredJob
+from tideover.archive.staged_files import HiddenInputs, list_changed_paths
 from tideover.errors import ConfigurationError, CorruptDataError, TideoverError
 from tideover.filesystem.content.piece import NEW_INPUT_SCOPE
+from tideover.filesystem.content.stored_records import get_record_prefix, put_record, read_record
 from tideover.protocol.identifiers import NO_BALLOT, format_epoch
 from tideover.protocol.records import JobDescription, Origin, Record, UpgradeKind
 from tideover.store.base import Store, refuse_rejected_requests
@@ -69,6 +73,8 @@ def add_origin(
     def check_checkpoint(checkpoint: CheckpointReader) -> UpgradeKind | None:
         """The other groups are checked while they are copied."""
         importer = _open_import(checkpoint, settings, proposed)
+        if step is None and tail:
+            _check_final_state(checkpoint, tail)
         kind = importer.kind if isinstance(importer, ReleasedImport) else None
         if (checkpoint.has_state or kind == "restart_files") and source.rank_count != rank_count:
             raise ConfigurationError(
@@ -123,8 +129,12 @@ def import_origin(
         importer = _open_import(checkpoint, settings, job)
         print_message(f"importing {subject}: {importer.describe_result()}")
         files = importer.copy_checkpoint(store, count_bytes)
-        # Below every coordinator's ids, and different for each checkpoint of a running source.
-        counter = xxhash.xxh3_64_intdigest(checkpoint.commit.checkpoint_id.encode()) >> 16
+        if isinstance(importer, CheckpointImport):
+            put_record(store, _get_hidden_inputs_key(job), importer.get_hidden_inputs())
+        # Below every coordinator's ids, and different for each checkpoint of a running source and
+        # for each set of staged files.
+        content = msgspec.msgpack.encode((checkpoint.commit.checkpoint_id, files))
+        counter = xxhash.xxh3_64_intdigest(content) >> 16
         commit = write_initial_commit(
             store,
             job,
@@ -136,6 +146,8 @@ def import_origin(
         )
         log.append(Record(index=0, kind="job").with_commit(commit))
 
+    if not settings.is_local_node and (tail := log.read_tail()) and is_unstarted(log, tail):
+        _report_hidden_files(store, job)
     while log.read(1) is None:
         if not leases.acquire("all", lambda: log.read(1) is not None):
             continue
@@ -151,6 +163,33 @@ def import_origin(
     if record is None or record.newest_commit is None:
         raise CorruptDataError("record 1 of the commit log is not the imported checkpoint")
     return record.newest_commit.step
+
+
+def _check_final_state(checkpoint: CheckpointReader, tail: Record) -> None:
+    """A finished job is continued from its end, unless the user names another step."""
+    commit = checkpoint.commit
+    is_last = commit.is_final or commit.stage == "return" or checkpoint.is_released
+    if tail.kind == "finish" and not is_last:
+        raise ConfigurationError(
+            "that job has finished without storing its final state, as with --skip-final-flush. "
+            "To continue from its last stored checkpoint, without the files that it has written "
+            f"since, pass --restart-from {checkpoint.job.name}@{commit.step}"
+        )
+
+
+def _get_hidden_inputs_key(job: JobDescription) -> str:
+    return f"{get_record_prefix(job.job_id)}/hidden-inputs"
+
+
+def _report_hidden_files(store: Store, job: JobDescription) -> None:
+    """The user may have staged files since the import, after a start that has failed."""
+    data = read_record(store, _get_hidden_inputs_key(job))
+    if data and (paths := list_changed_paths(msgspec.msgpack.decode(data, type=HiddenInputs))):
+        print_message(
+            "the import hides these files of this machine, which are new or modified since the "
+            f"source's launch: {', '.join(map(os.fsdecode, paths))}. With --fresh, a file with "
+            "other bytes is seen where the source has removed one"
+        )
 
 
 def _open_import(

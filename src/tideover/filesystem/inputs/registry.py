@@ -131,6 +131,21 @@ class InputRegistry:
                 return data
         return read_or_create_record(self._store, key, create_span)
 
+    def find_span(self, path: bytes, entry: InputEntry, index: int) -> InputSpan | None:
+        """Return the record of a span if the job has read it. Create none."""
+        data = read_record(self._store, f"{self._prefix}/spans/{get_span_name(path, entry, index)}")
+        return msgspec.msgpack.decode(data, type=InputSpan) if data else None
+
+    def find_span_digest(self, path: bytes, entry: InputEntry, index: int) -> bytes:
+        """Return the result of `compute_span_digest` that any record has, or b"". Create none."""
+        if entry.span_digests:
+            return entry.span_digests[index]
+        if span := self.find_span(path, entry, index):
+            return compute_digest(b"".join(span.digests))
+        batch_index, position = divmod(index, BATCH_SPAN_COUNT)
+        data = read_record(self._store, self._get_batch_key(path, entry, batch_index))
+        return msgspec.msgpack.decode(data, type=list[bytes])[position] if data else b""
+
     def list_unhashed_batches(self) -> list[tuple[bytes, InputEntry, int]]:
         """Return the arguments of `hash_batch` for the index's files, the smallest file first."""
         batches = [
