@@ -130,6 +130,8 @@ class CutProgress:
     def _needs_boundary(self, newest: Commit) -> bool:
         if newest.stage in ("return", "epilogue"):
             return False
+        if newest.cut_number == newest.step == 0:  # An import: this cut would precede the launch.
+            return False
         if newest.is_boundary:  # One before `job.run` has no declared state.
             return newest.stage == "collectives" and self._map.get_stage() > Stage.COLLECTIVES
         return newest.checkpoint_id != self._boundary_id
