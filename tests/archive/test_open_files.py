@@ -6,6 +6,7 @@ import pytest
 
 from tests.archive.test_restart import OPTIONS, run_job
 from tests.harness.commands import TIDEOVER
+from tideover.filesystem.manifest import MAX_FORMER_NAME_COUNT
 
 pytestmark = pytest.mark.usefixtures("kernel_support")
 
@@ -111,9 +112,18 @@ def test_piped_input_that_steps_read_is_refused(job):
     assert run_piped("--restart-from", "other", "model.py", 4).returncode == 0
 
 
-@pytest.mark.xfail(strict=True, reason="SETUP-DIRECTORY: set-up's directory is not removed again")
-def test_directory_of_set_up_that_a_step_has_removed_stays_removed(job):
-    step = "os.rmdir('spin-up') if step == 0 else print(os.path.exists('spin-up'))"
-    write_program(job, "os.mkdir('spin-up')", step)
-    run_job(job, "source", *SINGLE_RANK, "model.py", 1)
-    assert extend_job(job, "model.py", 2).stdout == "False\n"
+def test_directory_of_set_up_stays_removed_and_a_new_one_is_kept(job):
+    step = (
+        "os.rmdir(sys.argv[2]) if step == 0 else print(sorted(filter(os.path.isdir, os.listdir())))"
+    )
+    write_program(job, "list(map(os.mkdir, sys.argv[2:]))", step)
+    run_job(job, "source", *SINGLE_RANK, "model.py", 1, "spin-up")
+    assert extend_job(job, "model.py", 2, "spin-up", "new").stdout == "['new']\n"
+
+
+def test_unknown_history_of_a_directory_is_refused(job):
+    step = "os.mkdir(f'{step}'), os.rmdir(f'{step}')"
+    write_program(job, "list(map(os.mkdir, sys.argv[2:]))", step)
+    run_job(job, "source", *SINGLE_RANK, "model.py", MAX_FORMER_NAME_COUNT)
+    command = extend_job(job, "model.py", MAX_FORMER_NAME_COUNT + 1, "new")
+    assert command.returncode == 1 and "/new, which the source" in command.stderr

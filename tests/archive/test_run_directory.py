@@ -18,7 +18,7 @@ from tideover.filesystem.settings import FileServerSettings
 
 pytestmark = pytest.mark.usefixtures("kernel_support")
 
-SEEDS = os.environ.get("CHAIN_SEEDS", "1").split()
+SEEDS = os.environ.get("CHAIN_SEEDS", "8").split()
 HEADER = """
 import json, sys
 import tideover
@@ -99,7 +99,7 @@ def test_chain_of_jobs_equals_one_directory(job, seed):
 def test_chain_of_jobs_with_steps_equals_one_directory(job, seed):
     (job.directory / "model.py").write_text(HEADER + STEPS + FOOTER)
     generator = random.Random(seed)
-    years = [apply_random_operations(generator, 8, tree_operations.FILE_KINDS)]
+    years = [apply_random_operations(generator, 10)]
     for year in range(1, 5):
         years.append(apply_random_operations(generator, 10))
         (job.directory / "years.json").write_text(json.dumps(years))
@@ -166,6 +166,17 @@ def test_corrected_command_is_accepted_and_a_file_staged_since_is_named(job):
     assert "the import hides" in command.stderr and "/run.nml" in command.stderr
 
 
+def finish_after_checkpoint(job):
+    def save_boundary():
+        job.run_command("checkpoint")
+        return json.loads(job.run_command("checkpoints", "--json"))
+
+    job.wait_for_step(2)
+    job.wait_until(save_boundary, "a checkpoint at a boundary")
+    job.gates.release()
+    assert job.launcher.wait() == 0, job.launcher.stderr
+
+
 def test_finished_job_without_its_final_state_is_not_continued_from_an_earlier_step(job):
     source = """
     import gate, time
@@ -176,17 +187,39 @@ def test_finished_job_without_its_final_state_is_not_continued_from_an_earlier_s
     """
     (job.directory / "model.py").write_text(textwrap.dedent(source))
     job.start(*OPTIONS, "--skip-final-flush", "--store-interval", "1h", "model.py")
-    job.wait_for_step(2)
-
-    def save_boundary():
-        job.run_command("checkpoint")
-        return json.loads(job.run_command("checkpoints", "--json"))
-
-    job.wait_until(save_boundary, "a checkpoint at a boundary")
-    job.gates.release()
-    job.finish()
+    finish_after_checkpoint(job)
     command = run_script(job, "next", "ls result", "--restart-from", "job")
     assert command.returncode == 1 and "pass --restart-from job@" in command.stderr
+
+
+def test_corrected_job_directory_is_imported_and_a_replaced_source_is_refused(job):
+    (directory := job.root / "scratch").mkdir()
+    script, option = (
+        f"echo 1 >> {directory}/history; cat {directory}/history",
+        ["--job-directory", directory],
+    )
+    assert run_script(job, "first", "true").returncode == 0
+    assert run_script(job, "second", "false", "--restart-from", "first").returncode == 1
+    assert run_script(job, "second", script, "--restart-from", "first", *option).stdout == "1\n"
+    assert run_script(job, "third", script, "--restart-from", "second", *option).stdout == "1\n1\n"
+    assert run_script(job, "first", "true", "--fresh").returncode == 0
+    command = run_script(job, "second", script, "--restart-from", "first", *option)
+    assert command.returncode == 1 and "an earlier job of that name" in command.stderr
+
+
+def test_final_commit_outranks_one_of_a_higher_step(job):
+    source = """
+    import gate, time, tideover
+    from mpi4py import MPI
+    while not MPI.COMM_WORLD.bcast(gate.is_released()):
+        time.sleep(0.05)
+    tideover.init()
+    open("result", "w").close()
+    """
+    (job.directory / "model.py").write_text(textwrap.dedent(source))
+    job.start(*OPTIONS, "model.py")
+    finish_after_checkpoint(job)
+    assert run_script(job, "next", "ls result", "--restart-from", "job").stdout == "result\n"
 
 
 def pair_directories(old, new):

@@ -5,8 +5,8 @@ import shutil
 import stat
 
 NAMES = ["INPUT", "RESTART", "RESTART.1", "a", "b", "c"]
-FILE_KINDS = ["write", "append", "rename", "rename", "remove", "link", "symlink", "chmod", "xattr"]
-KINDS = [*FILE_KINDS, "mkdir", "mkdir", "mkfifo", "recreate", "replace"]
+KINDS = ["write", "append", "rename", "rename", "remove", "link", "symlink", "chmod", "xattr"]
+KINDS += ["mkdir", "mkdir", "mkfifo", "recreate", "replace"]
 
 
 def create_inputs():
@@ -44,14 +44,14 @@ def apply_operation(kind, path, other_path, text):
         getattr(os, kind)(path)
 
 
-def apply_random_operations(generator, count, kinds=KINDS):
+def apply_random_operations(generator, count):
     """Return the arguments of `count` calls of `apply_operation`, which have succeeded."""
     operations = []
     while len(operations) < count:
         tree = describe_tree()
         directories = [path for path in tree if _is_directory(path)]
         path = f"{generator.choice(directories)}/{generator.choice(NAMES)}"
-        kind, other_path = generator.choice(kinds), generator.choice(list(tree)[1:] or [path])
+        kind, other_path = generator.choice(KINDS), generator.choice(list(tree)[1:] or [path])
         if _is_valid(kind, path, other_path):
             text = generator.randbytes(generator.randrange(1, 9)).hex()[1:]
             operations.append((kind, path, other_path, text))

@@ -24,6 +24,13 @@ from tideover.job.variables import Variables
 from tideover.state.codec import encode_state, restore_state
 from tideover.state.memory import get_address_range
 
+GZIP = "import gzip; data = io.BytesIO(gzip.compress(b'1\\n2\\n3'))"
+TABLE = """table = pd.DataFrame(dict(
+    date=pd.to_datetime(["2020", "2021"]),
+    count=pd.array([1, 2]),
+    kind=pd.Categorical(["x", "y"]),
+    name=["x", "y"],
+))"""
 LIBRARIES = [collections, functools, hashlib, io, itertools, logging, random, re, numba, weakref]
 
 
@@ -60,6 +67,26 @@ def load_program(monkeypatch):
         ("hasher = hashlib.sha256()", "hasher.update(b'1')", "model.hasher"),
         ("text = io.StringIO()", "text.write('1')", "model.text"),
         ("table = pd.DataFrame({'a': [1.0]})", "table.loc[0, 'a'] = 2", "model.table"),
+        ("text = io.StringIO('1\\n2')", "next(text)", "model.text"),
+        ("import csv; rows = csv.reader(['1', '2'])", "next(rows)", "model.rows.stream"),
+        ("items = itertools.cycle('ab'); [*zip('abc', items)]", "next(items)", "model.items"),
+        (f"{GZIP}; text = gzip.open(data, 'rt'); next(text)", "text.readline()", "model.text"),
+        (f"{GZIP}; text = gzip.open(io.BytesIO(), 'wt')", "text.write('1')", "model.text"),
+        ("import zlib; packer = zlib.compressobj()", "packer.compress(b'1')", "model.packer"),
+        ("import ctypes; values = (ctypes.c_int * 2)()", "values[1] = 1", "model.values"),
+        ("import mmap; memory = mmap.mmap(-1, 9)", "memory[8] = 1", "model.memory"),
+        ("items = np.zeros(3).flat", "next(items)", "model.items"),
+        (
+            "rows = pd.read_csv(io.StringIO('a' + 9 * (chr(10) + '1')), chunksize=2)",
+            "next(rows)",
+            "model.rows",
+        ),
+        (TABLE, "table.index += 1", "model.table"),
+        (TABLE, "table.columns = list('wxyz')", "model.table"),
+        (TABLE, "table.loc[0, 'date'] += pd.Timedelta('1D')", "model.table"),
+        (TABLE, "table.loc[0, 'count'] = None", "model.table"),
+        (TABLE, "table.loc[0, 'kind'] = 'y'", "model.table"),
+        (TABLE, "table.loc[0, 'name'] = 'y'", "model.table"),
         ("class A: count = 0", "A.count += 1", "model.A"),
         ("class A: __slots__ = ['x']\na = A()", "a.x = 1", "model.a"),
         ("def f(seen=[]): seen.append(1)", "f()", "model.f.__defaults__[0]"),
@@ -84,6 +111,18 @@ def test_change_is_named(load_program, setup, step, name):
         ("f = numba.njit(lambda x: x + 1)", "f(1)"),
         ("log = logging.getLogger('model')", "log.debug('text')"),
         ("table = pd.DataFrame({'a': [1.0]})", "table['a'].sum(); table.loc[0]"),
+        (TABLE, "table.loc[0]; table.describe(); table.index.values; table.groupby('kind').size()"),
+        (
+            "times = pd.date_range('2000', periods=3)",
+            "times.year; times.get_loc(times[1]); times.freq",
+        ),
+        ("import scipy.spatial; tree = scipy.spatial.cKDTree(np.eye(2))", "tree.query([0, 0])"),
+        ("import scipy.interpolate as i; f = i.CubicSpline([0, 1], [0, 1])", "f(0.5)"),
+        ("from numpy import sin, float32; kind = np.dtype('f4')", "sin(float32(1)); hash(kind)"),
+        (
+            "import mmap; memory = mmap.mmap(-1, 8); state['u'] = np.frombuffer(memory)",
+            "memory[0] = 1",
+        ),
         ("class A:\n  def __getattr__(self, name): 1 / 0\na = A()", "import json"),
     ],
 )

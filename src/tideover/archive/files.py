@@ -22,6 +22,7 @@ from tideover.filesystem.records import Inode, Name, is_private
 from tideover.filesystem.settings import OUTPUT_DIRECTORY, FileServerSettings
 from tideover.filesystem.tables import TableSet
 from tideover.protocol.records import SANDBOX_KEY
+from tideover.store.commit_log import CommitLog
 
 
 class CheckpointFiles:
@@ -35,11 +36,13 @@ class CheckpointFiles:
 
     def __init__(self, checkpoint: CheckpointReader) -> None:
         job, self.store = checkpoint.job.description, checkpoint.job.store
+        tail = CommitLog(self.store).read_tail()  # A correction may have added a directory.
+        identity = tail.identity if tail and tail.identity else job.identity
         self.settings = FileServerSettings(
             job_id=job.job_id,
             group=0,
             group_count=job.group_count,
-            shared_directories=tuple(shlex.split(job.identity[SANDBOX_KEY])),
+            shared_directories=tuple(shlex.split(identity[SANDBOX_KEY])),
             output_directory=OUTPUT_DIRECTORY,
             work_directory="",
         )

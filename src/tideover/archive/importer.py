@@ -108,7 +108,12 @@ class CheckpointImport:
                 ]
         names = {f"root-{index}": new for index, (_, new) in enumerate(self._roots)}
         description = records.ImportDescription(
-            source.commit.step, names, removed_paths, checks_open_files=not self._is_state_only
+            source.commit.step,
+            names,
+            removed_paths,
+            checks_set_up=not self._is_state_only,
+            former_paths=list(map(self._map_path, self._tree.former_paths)),
+            uncertain_directories=list(map(self._map_path, self._tree.uncertain_directories)),
         )
         files.append(create_file(records.DESCRIPTION_NAME, msgspec.msgpack.encode(description)))
         stage_path = functools.partial(self._map_path, is_staged=True)

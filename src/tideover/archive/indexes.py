@@ -10,7 +10,7 @@ import numpy as np
 
 from tideover.checkpoint.pages import PAGE_BYTES, PageReader
 from tideover.errors import ConfigurationError, CorruptDataError
-from tideover.image.records import Image, PageRun, SavedFile
+from tideover.image.records import Image, MemoryArea, PageRun, SavedFile
 from tideover.job.records import FORMAT_VERSION, INDEX_PATH, IndexedValue, StateIndex
 from tideover.state.format import DATA_START, Array, create_content
 from tideover.state.memory import compute_reach, get_address, pack_block
@@ -38,7 +38,8 @@ class RankImage:
         states = {process.pid: process.state for process in image.processes}
         if self.index.version != FORMAT_VERSION or not (state := states.get(self.index.pid)):
             raise CorruptDataError(f"the index of rank {rank} has no process, or another version")
-        self._runs = _sort_runs(run for area in state.address_space.areas for run in area.pages)
+        areas = state.address_space.areas
+        self._runs = _sort_runs(run for area in areas for run in _list_area_runs(image, area))
 
     def get_state(self) -> IndexedValue:
         """Raise `ConfigurationError`, which names the value, if the state cannot be encoded."""
@@ -83,6 +84,22 @@ class RankImage:
                 low, high = max(address, start), min(address + size, end)
                 if data is not None:
                     target.data[low - start : high - start] = data[low - address : high - address]
+
+
+def _list_area_runs(image: Image, area: MemoryArea) -> list[PageRun]:
+    """Return the pages by address. Those of a shared mapping are its file's."""
+    file = image.files[area.file] if area.is_shared and area.file is not None else None
+    if not isinstance(file, SavedFile):
+        return area.pages
+    runs = []
+    for run in file.pages:
+        start = max(run.offset, area.offset)
+        end = min(run.offset + run.page_count * PAGE_BYTES, area.offset + area.end - area.start)
+        if start < end:
+            first_page = run.first_page + (start - run.offset) // PAGE_BYTES
+            address, page_count = area.start + start - area.offset, (end - start) // PAGE_BYTES
+            runs.append(PageRun(address, page_count, run.section, first_page))
+    return runs
 
 
 def _sort_runs(runs: Iterable[PageRun]) -> list[PageRun]:

@@ -10,8 +10,10 @@ from tideover.filesystem.directories import Shards
 from tideover.filesystem.inputs.records import InputDirectory, InputEntry
 from tideover.filesystem.layout import BYTECODE_DIRECTORY_NAME
 from tideover.filesystem.manifest import (
+    MAX_FORMER_NAME_COUNT,
     PublishedFile,
     open_entry_table,
+    open_former_name_table,
     open_inode_table,
     open_stripe_table,
 )
@@ -33,6 +35,8 @@ class RunDirectory:
         files: By path, all that is not an unchanged input at its own path, and its directories.
         removed_paths: The names that `inputs` has in a directory of the tree, and the tree lacks.
         replaced_directories: Those of `files` that the job has created or moved.
+        former_paths: Where a directory, a FIFO or a socket of the job has disappeared.
+        uncertain_directories: Those for which `former_paths` is incomplete.
     """
 
     def __init__(
@@ -44,6 +48,9 @@ class RunDirectory:
         self.inputs, self._roots = inputs, roots
         self.removed_paths: list[bytes] = []
         self.replaced_directories: list[bytes] = []
+        self.former_paths: list[bytes] = []
+        self.uncertain_directories: list[bytes] = []
+        self._former_names: dict[int, list[set[bytes]]] = defaultdict(list)
         self._records: dict[int, tuple[int, Inode]] = {}
         self._stripes: dict[int, dict[int, int]] = {}
         # By directory and name. The inode 0 hides the host's entry.
@@ -67,6 +74,8 @@ class RunDirectory:
         shards: dict[int, Shards] = {}
         for group, tables in enumerate(groups):
             self._stripes.update(open_stripe_table(tables))
+            for inode, names in open_former_name_table(tables).items():
+                self._former_names[inode].append(names)
             shards.update(tables.open_table("shards", int, Shards))
             for inode, record in open_inode_table(tables).items():
                 if record.is_anchor or not is_private(inode):
@@ -96,6 +105,9 @@ class RunDirectory:
             children, is_moved = self._list_children(inode, directory), directory.host_path != path
             if is_moved:
                 self.replaced_directories.append(path)
+            for names in self._former_names.get(inode, ()):
+                self.former_paths += [os.path.join(path, name) for name in sorted(names)]
+                self.uncertain_directories += [path] * (len(names) >= MAX_FORMER_NAME_COUNT)
             self.removed_paths += [
                 os.path.join(path, name)
                 for name in self._list_input_names(path, inode) - children.keys()

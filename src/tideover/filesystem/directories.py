@@ -19,7 +19,11 @@ import msgspec
 from tideover.filesystem.concurrency import KeyedMutexes, gather_results
 from tideover.filesystem.context import ServerContext
 from tideover.filesystem.inodes import Inodes
-from tideover.filesystem.manifest import open_entry_table
+from tideover.filesystem.manifest import (
+    MAX_FORMER_NAME_COUNT,
+    open_entry_table,
+    open_former_name_table,
+)
 from tideover.filesystem.peers import remote, repeatable
 from tideover.filesystem.records import (
     HOST_BIT,
@@ -60,6 +64,7 @@ class Directories:
         self._context, self._inodes, self._call = context, inodes, context.peers.call
         tables = context.tables
         self._entries = open_entry_table(tables)
+        self._former_names = open_former_name_table(tables)
         self._change_times: Table[int, int] = tables.open_table("shard_times", int, int)
         self._shards: Table[int, Shards] = tables.open_table("shards", int, Shards)
         self._names: dict[int, set[bytes]] = {}
@@ -146,6 +151,7 @@ class Directories:
         for name in self._names.pop(directory, ()):
             del self._entries[directory, name]
         self._change_times.pop(directory, None)
+        self._former_names.pop(directory, None)
 
     async def _read_entry(self, parent: Parent, name: bytes) -> Entry | None:
         if entry := self._entries.get((parent.inode, name)):
@@ -180,6 +186,15 @@ class Directories:
 
     def store_entry(self, key: Name, entry: Entry | None) -> None:
         directory, name = key
+        former = self._entries.get(key, _REMOVED)
+        is_noted = former.file_type not in (0, stat.S_IFREG, stat.S_IFLNK) and not is_private(
+            directory
+        )
+        if (
+            is_noted
+            and len(self._former_names.setdefault(directory, set())) < MAX_FORMER_NAME_COUNT
+        ):
+            self._former_names.modify(directory).add(name)
         if entry:
             self._entries[key] = entry
             self._names.setdefault(directory, set()).add(name)

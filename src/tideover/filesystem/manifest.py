@@ -20,6 +20,7 @@ from tideover.filesystem.tables import Table, TableSet
 
 __all__ = ["STRIPE_BYTES", "PublishedFile", "list_published_files"]
 
+MAX_FORMER_NAME_COUNT = 256
 _NO_STRIPES: dict[int, int] = {}
 
 
@@ -55,6 +56,14 @@ def open_stripe_table(tables: TableSet) -> Table[int, dict[int, int]]:
 def open_entry_table(tables: TableSet) -> Table[Name, Entry]:
     """Return the directory entries of the group of `tables`, which override the host's."""
     return tables.open_table("entries", Name, Entry)
+
+
+def open_former_name_table(tables: TableSet) -> Table[int, set[bytes]]:
+    """Return, by directory, the names at which a directory, a FIFO or a socket has disappeared.
+
+    An extension's set-up may create those again. A set of `MAX_FORMER_NAME_COUNT` is incomplete.
+    """
+    return tables.open_table("former_names", int, set[bytes])
 
 
 def add_moved_inputs(
@@ -120,6 +129,7 @@ def list_published_files(
 
     for inode, (group, record) in records.items():
         is_published_type = stat.S_IFMT(record.mode) in (stat.S_IFREG, stat.S_IFLNK, stat.S_IFDIR)
+        is_directory = stat.S_ISDIR(record.mode)  # An imported one has a `host_path` too.
         if record.is_changed and not record.is_anchor and is_published_type:
             for parent, name in record.names:
                 if (directory := get_directory_path(parent)) is None:
@@ -133,5 +143,5 @@ def list_published_files(
                     record.link_target,
                     group,
                     stripes.get(inode, _NO_STRIPES),
-                    None if record.has_content else record.host_path,
+                    None if record.has_content and not is_directory else record.host_path,
                 )

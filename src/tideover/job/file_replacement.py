@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from tideover.errors import ProgramError
 from tideover.filesystem.records import HOST_BIT, compute_host_inode, is_private
+from tideover.job.records import ImportDescription
 
 _COPY_BYTES = 1 << 20
 
@@ -42,8 +43,14 @@ class _Move(NamedTuple):
 class FileReplacement:
     """Runs in rank 0. `roots` has the import's directory for each of the job's."""
 
-    def __init__(self, roots: dict[Path, Path], reports: list[UsedPaths]) -> None:
+    def __init__(
+        self, roots: dict[Path, Path], description: ImportDescription, reports: list[UsedPaths]
+    ) -> None:
         self._roots, self._rank_count = roots, len(reports)
+        self._is_checked = description.checks_set_up
+        self._removed_paths = _convert_paths([description.removed_paths])
+        self._former_paths = _convert_paths([description.former_paths])
+        self._uncertain_directories = _convert_paths([description.uncertain_directories])
         self._new_outputs = _convert_paths(item.new_outputs for item in reports)
         self._positioned_outputs = _convert_paths(item.positioned_outputs for item in reports)
         self._continued_paths = _convert_paths(item.continued for item in reports)
@@ -55,7 +62,7 @@ class FileReplacement:
         }
         self._directories: list[tuple[Path, Path, os.stat_result]] = []
 
-    def check_new_outputs(self) -> None:
+    def _check_new_outputs(self) -> None:
         """Raise `ProgramError` if a descriptor of set-up would overwrite the source's bytes."""
         for path in sorted(self._positioned_outputs - self._writers.keys()):
             for target, source in self._roots.items():
@@ -69,13 +76,14 @@ class FileReplacement:
                         "Open it for appending, or under another name"
                     )
 
-    def replace_names(self, removed_paths: list[bytes]) -> list[tuple[int, Path, Path]]:
+    def replace_names(self) -> list[tuple[int, Path, Path]]:
         """Return the arguments of the remaining calls of `overwrite_file`, and who makes each."""
         moves: list[_Move] = []
-        removals = _convert_paths([removed_paths])
+        if self._is_checked:
+            self._check_new_outputs()
         for target, source in self._roots.items():
             source.mkdir(exist_ok=True)
-            self._remove_own_files(source, target, removals, is_in_place=True)
+            self._remove_own_files(source, target, is_in_place=True)
         for target, source in self._roots.items():
             self._create_directories(source, target, moves)
         # A file that set-up has created keeps its inode, above all if it is mapped or open.
@@ -101,32 +109,39 @@ class FileReplacement:
         for source, target, status in reversed(self._directories):
             _copy_attributes(source, target, status)
 
-    def _remove_own_files(
-        self, source: Path, target: Path, removals: set[Path], *, is_in_place: bool
-    ) -> None:
+    def _remove_own_files(self, source: Path, target: Path, *, is_in_place: bool) -> None:
         """Remove what set-up has created or moved below `target`, unless `source` has it too."""
         with contextlib.suppress(PermissionError):
             parent_inode = target.stat().st_ino
             for entry in list(os.scandir(target)):
                 path, inode = target / entry.name, entry.inode()
-                if path in self._new_outputs or path in self._roots:
+                if path in self._new_outputs or path in self._roots or is_private(inode):
                     continue
-                is_input = is_in_place and inode == compute_host_inode(
-                    parent_inode, os.fsencode(entry.name), False
+                host_inode = compute_host_inode(parent_inode, os.fsencode(entry.name), False)
+                is_input = is_in_place and inode == host_inode
+                is_own = not (is_input or os.path.lexists(source / entry.name))
+                is_removed = path in self._removed_paths or (
+                    is_own and entry.name != "__pycache__" and self._is_obsolete(entry, path)
                 )
-                is_moved = bool(inode & HOST_BIT) and not (is_input or is_private(inode))
-                is_absent = not os.path.lexists(source / entry.name)
-                if entry.name == "__pycache__":
-                    continue
-                if (path in removals or (is_moved and is_absent)) and not self._has_output(path):
+                if is_removed and not self._has_output(path):
                     remove_path(path)
-                elif entry.is_dir(follow_symlinks=False):
-                    self._remove_own_files(
-                        source / entry.name, path, removals, is_in_place=not is_moved
-                    )
-                # A changed program may need its new directories, and a FIFO or a socket is open.
-                elif is_absent and not inode & HOST_BIT and (entry.is_symlink() or entry.is_file()):
-                    path.unlink()
+                elif entry.is_dir(follow_symlinks=False) and entry.name != "__pycache__":
+                    self._remove_own_files(source / entry.name, path, is_in_place=is_input)
+
+    def _is_obsolete(self, entry: os.DirEntry[str], path: Path) -> bool:
+        """A changed program may need a new directory or FIFO, which the source has never had."""
+        if entry.inode() & HOST_BIT or entry.is_symlink() or entry.is_file():
+            return True
+        paths = {path, *path.parents}
+        if not paths.isdisjoint(self._former_paths):
+            return True
+        if self._is_checked and not self._uncertain_directories.isdisjoint(path.parents):
+            raise ProgramError(
+                f"set-up has created {path}, which the source of --restart-from lacks. That job "
+                "has removed too many directories to tell whether this is one of them. Create it "
+                "in a step, or pass --fresh --state-only to keep it"
+            )
+        return False
 
     def _has_output(self, directory: Path) -> bool:
         return any(path.is_relative_to(directory) for path in self._new_outputs)

@@ -57,7 +57,7 @@ class Import:
         data = self._read_file(records.RECORD_NAME)
         record = msgspec.msgpack.decode(data, type=records.RankRecord)
         continuation = FileContinuation(record.open_files)
-        if self.description.checks_open_files:
+        if self.description.checks_set_up:
             continuation.check_inputs()
         self._replace_files(continuation)
         writer_ranks = self.comm.allgather(self.comm.rank if continuation.has_pending_bytes else 0)
@@ -110,10 +110,10 @@ class Import:
         reports = comm.gather(tuple(continuation.list_used_paths()))
         if comm.rank == 0:
             roots = {Path(path): _DIRECTORY / name for name, path in self.description.roots.items()}
-            replacement = FileReplacement(roots, [UsedPaths(*item) for item in reports])
-            if self.description.checks_open_files:
-                replacement.check_new_outputs()
-            copies = replacement.replace_names(self.description.removed_paths)
+            replacement = FileReplacement(
+                roots, self.description, [UsedPaths(*item) for item in reports]
+            )
+            copies = replacement.replace_names()
         for rank, source, target in comm.bcast(copies):
             if rank == comm.rank:
                 overwrite_file(source, target)

@@ -15,6 +15,7 @@ from tideover.state.codec import EncodedState, StateOrigins, encode_state
 from tideover.state.encoder import ActiveValueError
 from tideover.state.memory import compute_reach, get_address, pack_block
 from tideover.support import procfs
+from tideover.support.libc import create_memory_file
 
 _COMPARED_BYTES = 1 << 18
 
@@ -80,12 +81,24 @@ def _create_index(encoded: EncodedState, is_in_image: Callable[[int, int], bool]
     return index
 
 
+def _list_memory_devices() -> set[int]:
+    """Return the devices of /dev/shm, and of memory files and anonymous shared mappings."""
+    with open(create_memory_file("device"), "rb") as file:
+        return {os.stat("/dev/shm").st_dev, os.fstat(file.fileno()).st_dev}
+
+
 def _create_memory_test() -> Callable[[int, int], bool]:
-    """Return a function that tells whether a range of addresses is private and has no file."""
+    """Return a function that tells whether the image has the pages of a range of addresses.
+
+    Other ranks may write a shared range until they reach the boundary, so it must not be copied.
+    """
     starts: list[int] = []
     ends: list[int] = []
+    memory_devices = _list_memory_devices()
     for mapping in procfs.read_mappings("self"):
-        if mapping.permissions.endswith("p") and not mapping.inode:
+        is_shared = mapping.permissions.endswith("s")
+        is_saved_file = mapping.device in memory_devices and not mapping.name.startswith(b"/SYSV")
+        if is_saved_file if is_shared else not mapping.inode:
             if ends and ends[-1] == mapping.start:
                 ends[-1] = mapping.end
             else:

@@ -107,10 +107,14 @@ class ImportDescription(msgspec.Struct):
     Attributes:
         roots: The job's directory that each directory of the import replaces, by name.
         removed_paths: The inputs that the source has removed.
-        checks_open_files: Set-up's open files must fit the source's.
+        checks_set_up: Set-up's open files and directories must fit the source's.
+        former_paths: Where the source has removed or renamed a directory, a FIFO or a socket.
+        uncertain_directories: Those for which `former_paths` is incomplete.
     """
 
     step: int
     roots: dict[str, str]
     removed_paths: list[bytes] = []
-    checks_open_files: bool = False
+    checks_set_up: bool = False
+    former_paths: list[bytes] = []
+    uncertain_directories: list[bytes] = []

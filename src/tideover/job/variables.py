@@ -9,8 +9,10 @@ import contextlib
 import enum
 import functools
 import gc
+import io
 import itertools
 import marshal
+import mmap
 import os
 import random
 import sys
@@ -23,6 +25,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import xxhash
 
+from tideover.job import hidden_content
 from tideover.state.codec import StateOrigins
 from tideover.state.encoder import has_state_dict
 from tideover.state.format import Array
@@ -161,6 +164,8 @@ class Variables:
                 continue  # Its holder has changed.
             if is_plain_array(value) and is_discarded(value):
                 changes.scratch_arrays.append(value)
+            elif (buffer := hidden_content.get_buffer(value)) is not None and is_saved(buffer):
+                continue
             elif _compute_digest(visit, freed_ids) != self._digests[key]:
                 names.append(visit.name)
         return changes._replace(names=list(dict.fromkeys(names)))
@@ -256,11 +261,13 @@ def list_children(value: Any) -> Children:
     """Return the objects that `value` refers to, each with the suffix of its name."""
     kind = type(value)
     package = str(kind.__module__).partition(".")[0]
-    if kind in ATOM_TYPES or package in _OPAQUE_PACKAGES or _is_opaque_type(kind):
+    if kind in ATOM_TYPES or _is_opaque_type(kind):
         return []
+    if package in _OPAQUE_PACKAGES:
+        return [(".stream", item) for item in _list_wrapped_streams(value, package)]
     if issubclass(kind, CODE_TYPES):
         return _list_definition_children(value)
-    if package == "pandas":  # Reading a table fills its caches.
+    if package == "pandas" and not _is_iterator(kind):  # Reading a table fills its caches.
         blocks = vars(value)["_mgr"].blocks if kind.__name__ in ("DataFrame", "Series") else ()
         return [("", block.values) for block in blocks]
     children = _list_items(value, package)
@@ -279,6 +286,24 @@ def list_children(value: Any) -> Children:
     if package == "xarray":  # A read creates these.
         return [item for item in children if item[0] not in ("._attrs", "._encoding") or item[1]]
     return children
+
+
+def _list_wrapped_streams(value: Any, package: str) -> list[Any]:
+    """Return what an opaque object reads from or writes to, unless that is only a descriptor."""
+    kind = type(value)
+    if kind in hidden_content.STREAM_LAYERS:
+        streams = [hidden_content.get_inner_stream(value)]
+    elif package == "_csv":  # The list is the last row.
+        streams = [item for item in gc.get_referents(value) if type(item) not in (type, list)]
+    elif package == "tempfile" and kind.__dictoffset__:
+        streams = [vars(value).get("_file")]
+    else:
+        return []
+    return [item for item in streams if not hidden_content.is_continued_stream(item)]
+
+
+def _is_iterator(kind: type) -> bool:
+    return any("__next__" in vars(item) for item in kind.__mro__)
 
 
 def _is_opaque_type(kind: type) -> bool:
@@ -371,8 +396,35 @@ def _compute_digest(visit: _Visit, freed_ids: Container[int] = ()) -> int:
     value, kind = visit.value, type(visit.value)
     layout = (value.shape, value.strides, value.dtype.str) if kind is np.ndarray else ()
     hasher = xxhash.xxh3_64(marshal.dumps((id(kind), layout, tokens), 2))
-    hasher.update(read_content(visit.value))
+    hasher.update(content := read_content(value))
+    if kind in (io.StringIO, io.BytesIO) and not value.closed:
+        hasher.update(b"%d" % value.tell())
+    if not (len(content) or issubclass(kind, (*_CONTAINER_TYPES, *CODE_TYPES))):
+        hasher.update(_read_hidden_content(value))
     return hasher.intdigest()
+
+
+def _read_hidden_content(value: Any) -> Any:
+    """Return a buffer for an object that `read_content` does not know. Its C structure counts."""
+    kind = type(value)
+    package = str(kind.__module__).partition(".")[0]
+    if _is_mpi_object(value):  # A step may leave a persistent request started for the next one.
+        is_request = any(item.__name__ == "Request" for item in kind.__mro__)
+        return bytes([bool(value), not value or value.Get_status()]) if is_request else b""
+    if (buffer := hidden_content.get_buffer(value)) is not None:
+        position = value.tell() if issubclass(kind, mmap.mmap) else 0
+        return b"%d %d" % (position, xxhash.xxh3_64_intdigest(buffer.data))
+    if issubclass(kind, mmap.mmap):
+        return b"closed" if value.closed else b"%d" % value.tell()
+    if package == "pandas" and not _is_iterator(kind):
+        return marshal.dumps(hidden_content.describe_pandas_value(value, _get_token), 2)
+    if issubclass(kind, hidden_content.STREAM_LAYERS):
+        is_compared = not hidden_content.is_continued_stream(value)
+    elif package in _OPAQUE_PACKAGES or _is_opaque_type(kind):
+        is_compared = False
+    else:  # The children of a transparent object omit only an iterator's position.
+        is_compared = _is_iterator(kind) if package in _TRANSPARENT_PACKAGES else is_mutable(kind)
+    return hidden_content.read_structure(value) if is_compared else b""
 
 
 def read_content(value: Any) -> Any:
@@ -419,9 +471,11 @@ def read_content(value: Any) -> Any:
 
 
 def is_mapped_file(array: Array) -> bool:
-    """A shared mapping is part of its file, and reading a large input would take long."""
+    """A shared mapping is part of the job's files, and reading a large input would take long."""
     base = find_base(array)[0]
-    return type(base) is np.memmap and base.mode != "c"
+    if type(base) is not np.memmap or base.mode == "c":
+        return False
+    return base.mode == "r" or hidden_content.is_job_file_memory(base)
 
 
 def is_plain_array(value: Any) -> bool:

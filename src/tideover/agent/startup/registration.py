@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import secrets
+import shlex
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -24,7 +25,7 @@ from tideover.agent.startup.preflight import check_address
 from tideover.agent.startup.program import compute_identity, describe_differences
 from tideover.agent.startup.rank_environment import NATIVE_LEVEL
 from tideover.errors import ConfigurationError, CorruptDataError, StoreError
-from tideover.protocol.records import FORMAT_VERSION, JobDescription, Record
+from tideover.protocol.records import FORMAT_VERSION, SANDBOX_KEY, JobDescription, Record
 from tideover.store.base import Store, refuse_rejected_requests
 from tideover.store.commit_log import CommitLog
 from tideover.store.heartbeats import STATUS_KEY, read_status
@@ -107,6 +108,7 @@ def register_job(
     tail = log.read_tail() if job.origin else None
     identity = tail.identity if tail and tail.identity else job.identity
     is_correctable = proposed.origin is not None and tail is not None and is_unstarted(log, tail)
+    is_correctable = is_correctable and _keeps_directories(identity, proposed.identity)
     job = replace(job, identity=identity)
     if is_correctable:
         differences = []
@@ -126,6 +128,21 @@ def register_job(
             # Another node's record may have taken the slot.
             return register_job(store, proposed, settings)
     return job
+
+
+def _keeps_directories(identity: dict[str, str], proposed: dict[str, str]) -> bool:
+    """The imported files have their paths, so a correction may only add a separate directory."""
+    old, new = (shlex.split(item.get(SANDBOX_KEY, "")) for item in (identity, proposed))
+    added = [Path(path) for path in new if path not in old]
+    return (
+        old[:1] == new[:1]
+        and set(old) <= set(new)
+        and not any(
+            path.is_relative_to(other) or other.is_relative_to(path)
+            for path in added
+            for other in map(Path, old)
+        )
+    )
 
 
 def _has_readable_commit(log: CommitLog) -> bool:

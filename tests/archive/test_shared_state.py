@@ -1,0 +1,66 @@
+"""Under `job.run`, what ranks share or leave for the next step is continued exactly, or refused."""
+
+import pytest
+
+from tests.archive.test_restart import IMPORT, OPTIONS, run_job, run_model
+from tideover import load_checkpoint
+
+pytestmark = pytest.mark.usefixtures("kernel_support")
+
+ONE_NODE = ["--nodes", 1, "--ranks-per-node", 2]
+
+
+def test_shared_window_is_saved_once_all_ranks_have_ended_the_step(job):
+    setup = """
+    window = MPI.Win.Allocate_shared(16384 * (comm.rank == 0), 8, comm=comm)
+    state["shared"] = np.ndarray(2048, float, window.Shared_query(0)[0])[1000:1002]
+    """
+    # In the last step, rank 0 writes only after rank 1 has indexed its state.
+    step = """
+    comm.Barrier()
+    while (comm.rank, step) == (0, 1) and read_indexed_step() != 2:
+        time.sleep(0.01)
+    state["shared"][comm.rank] += 1
+    """
+    function = """
+    import contextlib, msgspec, time
+    def read_indexed_step():
+        with contextlib.suppress(FileNotFoundError), open("/run/tideover/state-1", "rb") as file:
+            return msgspec.msgpack.decode(file.read())["step"]
+    """
+    job.write_program(setup + function, step, step_count=2)
+    run_job(job, "source", *OPTIONS, *ONE_NODE, "model.py", 0)
+    states = load_checkpoint(job.store_path, "source").states
+    assert [state["shared"].tolist() for state in states.values()] == [[2, 2]] * 2
+
+
+@pytest.mark.parametrize("is_started_in_set_up", [False, True])
+def test_persistent_receive_must_be_as_after_set_up(job, is_started_in_set_up):
+    setup = f"""
+    state["halo"] = np.zeros(1)
+    request = comm.Recv_init(state["halo"], 1 - comm.rank, 7)
+    if {is_started_in_set_up}:
+        request.Start()
+    """
+    step = f"""
+    if step == 0 and not {is_started_in_set_up}:
+        request.Start()
+    comm.Send(np.array([float(step)]), 1 - comm.rank, 7)
+    request.Wait()
+    assert state["halo"][0] == step
+    request.Start()
+    """
+    end = "request.Cancel(); request.Wait()"
+    job.write_program(setup, step, end, step_count=2)
+    run_job(job, "source", *OPTIONS, "model.py", 0)
+    job.write_program(setup, step, end, step_count=4)
+    launcher = run_model(job, *IMPORT)
+    assert (launcher.returncode == 0) == is_started_in_set_up, launcher.stderr
+    assert ("outside the state: request" in launcher.stderr) != is_started_in_set_up
+
+
+def test_mapping_in_shared_memory_is_refused(job):
+    setup = 'field = np.memmap(f"/dev/shm/field-{comm.rank}", float, "w+", shape=9)'
+    job.write_program(setup, "field[0] += 1", step_count=2)
+    run_job(job, "source", *OPTIONS, "model.py", 0)
+    assert "outside the state: field" in run_model(job, *IMPORT).stderr
