@@ -56,7 +56,7 @@ class StoredJob:
         self.rank_count = description.rank_count
 
     def list_existing_commits(self) -> list[Commit]:
-        """Return the readable commits that `tideover clean` has left, highest step first."""
+        """Return the readable commits that `tideover clean` has left, newest first."""
         checkpoints = CheckpointStore(self.store, self.description.job_id)
         commits = self._list_readable_commits()
         return [item for item in commits if checkpoints.list_bundles(item.checkpoint_id)]
@@ -76,6 +76,8 @@ class StoredJob:
         commits = list(
             filter(self._has_ranks, map(self._read_commit, self.list_retained_commits()))
         )
+        # `tideover.init` resets the count of collectives, so a higher step can be an earlier one.
+        commits.sort(key=lambda commit: commit.order, reverse=True)
         newer_commits = filter(self._has_ranks, tail.commits if tail else ())
         if all(item.stage == "collectives" for item in (*commits, *newer_commits)):
             return [
