@@ -33,7 +33,7 @@ from tideover.sandbox.retainers import RetainerFactory, RetainerPool
 from tideover.sandbox.sandbox import RetainerAccess, enter_sandbox, raise_descriptor_limit
 from tideover.sandbox.settings import SandboxSettings, list_read_only_directories
 from tideover.support import procfs
-from tideover.support.address_space import RUNTIME_ADDRESSES, get_first_runtime_descriptor
+from tideover.support.address_space import RUNTIME_ADDRESSES
 from tideover.support.channel import create_socket_pair
 from tideover.support.libc import PAGE_SIZE, Call
 from tideover.tracing.batch import CallBatch
@@ -133,7 +133,6 @@ class Supervisor:
             sandbox.confine_process,
             sandbox.saved_directories,
             streams | {"stderr": 2},
-            get_first_runtime_descriptor(),
             [],
             permits_connection_reset=plan.permits_connection_reset,
             has_file_server=plan.has_file_server,

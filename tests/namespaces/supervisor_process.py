@@ -19,7 +19,6 @@ from tideover.image.contents import PlannedMemory
 from tideover.image.records import decode_image
 from tideover.paging.kernel.hashing import hash_page_range
 from tideover.sandbox.sandbox import enter_sandbox
-from tideover.support.address_space import get_first_runtime_descriptor
 from tideover.support.channel import create_socket_pair
 from tideover.tracing import safe_points
 from tideover.tracing.batch import CallBatch
@@ -42,7 +41,6 @@ class Requests:
             sandbox.confine_process,
             sandbox.saved_directories,
             dict(zip(("stdin", "stdout", "stderr"), streams, strict=True)),
-            get_first_runtime_descriptor(),
             [],
             has_file_server=server is not None,
         )

@@ -64,7 +64,6 @@ class ImageContext:
         saved_directories: The private tmpfs mounts, whose content is part of the image.
         named_descriptors: The supervisor's copies of the open file descriptions that it gave to
             the ranks. The image stores only the name.
-        first_runtime_descriptor: The image omits the descriptors from this number on.
         root_pids: The first process of each local rank, or None if it has exited.
         first_rank: The rank of `root_pids[0]`, for messages.
         permits_connection_reset: Whether a connection to an outside service may stay open during
@@ -82,7 +81,6 @@ class ImageContext:
     confine_process: Callable[[], None]
     saved_directories: Sequence[str]
     named_descriptors: dict[str, int]
-    first_runtime_descriptor: int
     root_pids: list[int | None]
     first_rank: int = 0
     permits_connection_reset: bool = False

@@ -61,6 +61,7 @@ class RankTrees:
         self._mpi = mpi
         sandbox.prepare_attachment = mpi.prepare_attachment
         self._words = words
+        self._first_runtime_descriptor = state.first_runtime_descriptor
         self.stdin = StdinPipe(state.stdin_offset)
         named_descriptors = {"stdin": self.stdin.read_descriptor}
         for index, streams in enumerate(self.streams):
@@ -71,7 +72,6 @@ class RankTrees:
             confine_process=sandbox.confine_process,
             saved_directories=sandbox.saved_directories,
             named_descriptors=named_descriptors,
-            first_runtime_descriptor=state.first_runtime_descriptor,
             root_pids=self.root_pids,
             first_rank=settings.first_rank,
             permits_connection_reset=settings.may_reset_connections,
@@ -168,7 +168,7 @@ class RankTrees:
             streams.forward_text()
         return GroupState(
             self.is_launched,
-            self._context.first_runtime_descriptor,
+            self._first_runtime_descriptor,
             self._words.get_steps(),
             tuple(streams.lines.get_position() for streams in self.streams),
             step_count=self._words.get_step_count(),
