@@ -6,8 +6,10 @@
 
 **Cause.** A cut does not wait for the end of such a step, and neither the request nor `--keep` looked at where it was.
 
-**Fix.** Under `job.run` a request waits for the commit at the next boundary, and `--keep` retains no other. If the ranks miss the boundary after three cuts, or the job waits for nodes, the command returns with a checkpoint inside
+**Fix.** Under `job.run` a request waits for the commit at the next boundary, and `--keep` retains no other. If that takes twice as long as the longest recent step, no step has ended yet, or the job waits for nodes, the command returns with a checkpoint inside
 the step, and says so. Without `job.run` a boundary may never come, so `export` writes the files of any checkpoint.
+
+**What failed.** A wait without a timeout never returned for a rank that blocks inside a step.
 
 **Tests.** `tests/simulation/test_save_requests.py`, `tests/protocol/test_lost_work.py`, `tests/end_to_end/test_export_without_steps.py`.
 

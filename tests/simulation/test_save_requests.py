@@ -83,3 +83,9 @@ def test_confirmed_checkpoint_of_long_steps_is_at_a_boundary():
     ):
         commit = find_confirmed_commit(world)
         assert (commit.step, commit.is_boundary) == (2, True)
+
+
+def test_request_returns_inside_a_step_that_is_much_longer_than_the_others():
+    settings = SETTINGS | {"step_timeout_seconds": 1000.0}
+    for world in run_seeds(Fault(8, "save_request"), long_steps=((5, 90.0),), settings=settings):
+        assert find_confirmed_commit(world).is_mid_step

@@ -84,7 +84,7 @@ class Operation:
             if progress.stored_step is not None:
                 if progress.is_mid_step:
                     self._show_once(
-                        "the ranks cannot all reach the end of the step now, so the job can "
+                        "the ranks have not reached the end of their step, so the job can "
                         "resume from this checkpoint, but `tideover export` cannot read it"
                     )
                 return progress.stored_step

@@ -155,7 +155,7 @@ class Coordinator:
         )
         self._capacity = capacity = CapacityWait(environment, recovery, takeovers)
         self._save_requests = requests = SaveRequests(
-            environment, log, rank_map, checkpoints, recovery, capacity
+            environment, log, rank_map, checkpoints, recovery, capacity, costs
         )
         self._evacuation = Evacuation(environment, members, log, inventory, costs, checkpoints)
         progress = CutProgress(

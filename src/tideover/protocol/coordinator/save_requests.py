@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 
 from tideover.protocol.coordinator.capacity import CapacityWait
 from tideover.protocol.coordinator.checkpoint import Checkpoints
+from tideover.protocol.coordinator.costs import Costs
 from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.plan import RankMap
@@ -12,8 +13,8 @@ from tideover.protocol.identifiers import NO_EPOCH, Epoch, parse_epoch
 from tideover.protocol.records import Commit
 from tideover.protocol.status import SaveProgress
 
-# A request accepts a checkpoint inside a step after this many cuts whose ranks reached no boundary.
-MAX_BOUNDARY_MISS_COUNT = 3
+# A request waits for a step boundary for this multiple of the longest recent step.
+BOUNDARY_TIMEOUT_STEPS = 2
 
 
 @dataclass(eq=False)
@@ -22,7 +23,7 @@ class SaveRequests:
 
     A commit is fresh if its cut began after that epoch, or if no rank has work beyond it. It must
     also include the work that a rollback has undone. Under `job.run` it must be at a step boundary,
-    unless the ranks cannot reach one.
+    unless the step lasts much longer than the recent ones.
     """
 
     _environment: Environment
@@ -31,9 +32,10 @@ class SaveRequests:
     _checkpoints: Checkpoints
     _recovery: Recovery
     _capacity: CapacityWait
+    _costs: Costs
     _epoch: Epoch | None = None
     _known_epochs: set[Epoch] = field(default_factory=set)
-    _missed_ids: set[str] = field(default_factory=set)  # Fresh commits that no boundary followed.
+    _awaited_at: float = 0.0  # The last time at which a request was new, or lost work remained.
     _waived_epoch: Epoch = NO_EPOCH  # Requests up to this one need no boundary.
     _has_discarded_steps: bool = False
 
@@ -44,6 +46,7 @@ class SaveRequests:
         epoch, lost_work = epoch or self._environment.create_epoch(), self._recovery.lost_work
         if has_adopted and epoch not in self._known_epochs:
             self._known_epochs.add(epoch)
+            self._awaited_at = self._environment.now
             header = self._map.header
             if (
                 header.state in ("waiting", "launching")
@@ -64,28 +67,21 @@ class SaveRequests:
 
     def needs_checkpoint(self) -> bool:
         """Return whether a request waits for a commit, and a cut would fulfil it."""
-        epoch, newest = self._epoch, self._log.tail.newest_commit
-        if epoch is None or self._is_acceptable(newest, epoch):
+        epoch, log = self._epoch, self._log
+        if epoch is None or (log.flush and self._is_acceptable(log.flush, epoch)):
             return False
-        flush = self._log.flush
-        if flush is not None and self._is_acceptable(flush, epoch):
-            return False
-        if newest is None or not self._is_fresh(newest, epoch):
-            return self._recovery.lost_work.is_repeated()
-        if self._checkpoints.standing_cut is not None:
-            return False
-        self._missed_ids.add(newest.checkpoint_id)
-        if len(self._missed_ids) >= MAX_BOUNDARY_MISS_COUNT:
-            self._waived_epoch = epoch
-        return epoch > self._waived_epoch
+        # A standing cut follows a fresh commit that is inside a step.
+        is_fresh = log.tail.newest_commit and self._is_fresh(log.tail.newest_commit, epoch)
+        return not is_fresh and self._recovery.lost_work.is_repeated()
 
     def needs_flush(self) -> bool:
-        """Return whether a request waits for the newest commit's flush. Forget a fulfilled one."""
+        """Return whether a request waits for the newest commit's flush. Update the request."""
         if self._epoch and self._find_stored_commit(self._epoch):
             self._epoch = None
-            self._missed_ids.clear()
-        newest = self._log.tail.newest_commit
-        return self._epoch is not None and self._is_acceptable(newest, self._epoch)
+        if self._epoch is None:
+            return False
+        self._update_boundary_wait(self._epoch)
+        return self._is_acceptable(self._log.tail.newest_commit, self._epoch)
 
     def note_stop_without_hold(self) -> None:
         """The ranks end in a recovery, perhaps before they have reported their interrupted step."""
@@ -99,6 +95,20 @@ class SaveRequests:
         if commit is None or commit.is_final:
             return commit is None
         return self._has_discarded_steps or self._recovery.lost_work.is_outstanding
+
+    def _update_boundary_wait(self, epoch: Epoch) -> None:
+        now, newest = self._environment.now, self._log.tail.newest_commit
+        if self._map.header.state != "running" or not self._recovery.lost_work.is_repeated():
+            self._awaited_at = now
+        timeout = BOUNDARY_TIMEOUT_STEPS * self._costs.highest.longest_step_seconds
+        is_idle = not (self._checkpoints.attempt or self._log.pending)
+        if (
+            is_idle
+            and newest
+            and self._is_fresh(newest, epoch)
+            and now > self._awaited_at + timeout
+        ):
+            self._waived_epoch = epoch
 
     def _find_stored_commit(self, epoch: Epoch) -> Commit | None:
         commits = (self._log.tail.newest_boundary_commit, self._log.tail.newest_store_commit)
