@@ -1,0 +1,7 @@
+# OPS-202: a state array in a shared window was saved as a mix of two steps
+
+Found by an independent tester (a language model), with `load_checkpoint` and an extension.
+
+- Cause: A rank copied shared memory when it reached the boundary itself, while other ranks were still in the step.
+- Fix: The index has the address, and the reader takes the pages from the mapping's file in the image. An array in a mapping of a job's file, or in a System V segment, is still copied.
+- Test: `test_shared_window_is_saved_once_all_ranks_have_ended_the_step`
