@@ -85,6 +85,25 @@ def test_error_handler_may_change_the_code(library, tmp_path):
     assert run_ranks([executable], 1, working_directory=tmp_path) == [expected]
 
 
+@pytest.mark.parametrize(
+    "library",
+    [
+        MPICH_5,
+        pytest.param(
+            MPICH_4,
+            marks=pytest.mark.xfail(strict=True, reason="KB-12: MPICH's builds disagree"),
+        ),
+    ],
+    ids=lambda library: library.name,
+)
+def test_sum_of_two_nans(library, tmp_path):
+    statements = """unsigned left[] = {0x7fc00001, 0x7fc00001}, right[] = {0x7fc00002, 0x7fc00002};
+        MPI_Reduce_local(left, right, 2, MPI_FLOAT, MPI_SUM);
+        printf("%x %x", right[0], right[1])"""
+    executable = build_statements(library, tmp_path, statements)
+    assert run_ranks([executable], 1) == [run_reference(library, [executable], 1, tmp_path)]
+
+
 GATHER = """double data[4] = {0}, all[4];
     MPI_Gatherv(data, %s, all, (int[]){2, 2}, (int[]){0, 2}, MPI_DOUBLE, 0, world)"""
 

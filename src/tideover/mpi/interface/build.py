@@ -11,7 +11,8 @@ import sys
 import tempfile
 from pathlib import Path
 
-from tideover.mpi.interface.abi import ABIS, Abi
+from tideover.mpi.interface.abi import ABIS, MPICH, OPEN_MPI, Abi
+from tideover.mpi.interface.fortran_library import generate_fortran_source
 from tideover.mpi.interface.generator import generate_source
 from tideover.support.architecture import MACHINE
 
@@ -54,12 +55,16 @@ def _compile(output_path: Path, *options: str | Path) -> None:
     subprocess.run(command, check=True)
 
 
+def _describe_replacement(abi: Abi, soname: str) -> str:
+    """Return a row of the selector's table."""
+    is_cxx, is_fortran = "cxx" in soname, "fort" in soname or "mpi_use" in soname or "fh" in soname
+    alias = f"/{abi.name}-fortran-alias.so" if is_fortran else f"/{abi.name}-alias.so"
+    client = f"/{abi.name}.so" if soname == abi.sonames[0] else alias
+    return f'{{"{soname}", "{client}", "{alias}", {is_cxx and abi is MPICH:d}}},\n'
+
+
 def _build_selector(output_directory: Path) -> None:
-    rows = "".join(
-        f'{{"{soname}", "/{abi.name}{"-alias" if index else ""}.so", "/{abi.name}-alias.so"}},\n'
-        for abi in ABIS
-        for index, soname in enumerate(abi.sonames)
-    )
+    rows = "".join(_describe_replacement(abi, soname) for abi in ABIS for soname in abi.sonames)
     (output_directory.parent / "replacements.h").write_text(
         f'#define DIRECTORY_VARIABLE "{DIRECTORY_VARIABLE}"\n'
         f"static const Replacement replacements[] = {{{rows}{{0}}}};\n"
@@ -73,7 +78,7 @@ def _build_selector(output_directory: Path) -> None:
 
 def _build_client(abi: Abi, output_directory: Path) -> None:
     source_path = output_directory.parent / f"{abi.name}.c"
-    source_path.write_text(generate_source(abi))
+    source_path.write_text(client_source := generate_source(abi))
     client_path = output_directory / f"{abi.name}.so"
     _compile(
         client_path,
@@ -85,6 +90,15 @@ def _build_client(abi: Abi, output_directory: Path) -> None:
     source_path.write_text(
         "int MPI_Init();\n__attribute__((used, retain)) void *init = MPI_Init;\n"
     )
-    # A Fortran program may link only the alias, which then precedes the C library.
+    # A program may link only an alias, which then precedes the C library.
     alias_path = output_directory / f"{abi.name}-alias.so"
     _compile(alias_path, source_path, _CLOCK_SOURCE, client_path, "-ldl")
+    if len(abi.sonames) == 1:
+        return
+    options = f"-I{_PACKAGE_DIRECTORY}", "-Wl,-z,nodelete", source_path
+    source_path.write_text(generate_fortran_source(abi, client_source))
+    fortran_path = output_directory / f"{abi.name}-fortran-alias.so"
+    _compile(fortran_path, *options, _CLOCK_SOURCE, client_path, "-ldl")
+    source_path.write_text('#include "sentinels.h"\n')
+    definitions = f"-DIS_MPICH={abi is MPICH:d}", f"-DIS_OPEN_MPI={abi is OPEN_MPI:d}"
+    _compile(output_directory / f"{abi.name}-sentinels.so", *definitions, *options)

@@ -8,8 +8,8 @@
 #include <string.h>
 
 #include "core.h"
+#include "sentinels.h"
 
-#define EXPORT __attribute__((visibility("default")))
 #define HELPER __attribute__((unused)) static
 #define ALIAS(target, name) EXPORT extern __typeof__(target) name __attribute__((alias(#target)));
 #define CALL(name, binding, ...) \
@@ -19,56 +19,59 @@
 
 typedef struct { int count_low, count_high_and_cancelled, source, tag, error; } EngineStatus;
 
-/* The special addresses of each ABI. An executable's own definitions take precedence. */
 #if IS_OPEN_MPI
 typedef int64_t Handle;
 typedef struct { int source, tag, error, cancelled; unsigned count_low, count_high; } Status;
-EXPORT int mpi_fortran_bottom_, mpi_fortran_in_place_, mpi_fortran_status_ignore_[6],
-    mpi_fortran_statuses_ignore_[6], mpi_fortran_unweighted_, mpi_fortran_weights_empty_,
-    mpi_fortran_errcodes_ignore_;
-EXPORT char mpi_fortran_argv_null_, mpi_fortran_argvs_null_;
 EXPORT void *MPI_F_STATUS_IGNORE = mpi_fortran_status_ignore_,
     *MPI_F_STATUSES_IGNORE = mpi_fortran_statuses_ignore_,
     *MPI_F08_STATUS_IGNORE = mpi_fortran_status_ignore_,
     *MPI_F08_STATUSES_IGNORE = mpi_fortran_statuses_ignore_;
-#define IS_IN_PLACE(p) ((p) == (void *)1 || (p) == &mpi_fortran_in_place_)
-#define IS_BOTTOM(p) ((p) == &mpi_fortran_bottom_)
-#define IS_IGNORED(p) (!(p) || (p) == mpi_fortran_status_ignore_ || (p) == mpi_fortran_statuses_ignore_)
-#define IS_UNWEIGHTED(p) ((p) == &mpi_fortran_unweighted_)
-#define IS_WEIGHTS_EMPTY(p) ((p) == &mpi_fortran_weights_empty_)
 #elif !IS_MPICH
 typedef int64_t Handle;
 typedef struct { int source, tag, error, cancelled; unsigned count_low, count_high, unused[2]; } Status;
-#define IS_IN_PLACE(p) ((p) == (void *)1)
-#define IS_BOTTOM(p) 0
-#define IS_IGNORED(p) !(p)
-#define IS_UNWEIGHTED(p) ((p) == (void *)10)
-#define IS_WEIGHTS_EMPTY(p) ((p) == (void *)11)
 #else
 typedef int Handle;
 typedef EngineStatus Status;
-/* The symbols of a module's variable with gfortran, Intel's compilers and flang. */
-#define F08_CONSTANT(name) __mpi_f08_link_constants_MOD_mpi_##name, mpi_f08_link_constants_mp_mpi_##name##_, \
-    _QMmpi_f08_link_constantsEmpi_##name
-#define IS_ONE_OF(p, a, b, c) ((p) == &a || (p) == &b || (p) == &c)
-#define IS_CONSTANT(p, symbols) IS_ONE_OF(p, symbols)
-EXPORT int mpipriv1_[7], mpipriv2_[6], mpifcmb5_, mpifcmb9_, mpifcmba_, MPIR_F08_MPI_BOTTOM,
-    MPIR_F08_MPI_IN_PLACE, MPIR_F08_MPI_STATUS_IGNORE_OBJ[5], MPIR_F08_MPI_STATUSES_IGNORE_OBJ[5],
-    F08_CONSTANT(unweighted), F08_CONSTANT(weights_empty), F08_CONSTANT(buffer_automatic),
-    F08_CONSTANT(errcodes_ignore);
-EXPORT char mpiprivc_[2], F08_CONSTANT(argv_null), F08_CONSTANT(argvs_null);
 EXPORT void *MPI_F_STATUS_IGNORE = mpipriv1_ + 2, *MPI_F_STATUSES_IGNORE = mpipriv2_,
     *MPI_F08_STATUS_IGNORE = MPIR_F08_MPI_STATUS_IGNORE_OBJ,
     *MPI_F08_STATUSES_IGNORE = MPIR_F08_MPI_STATUSES_IGNORE_OBJ;
 EXPORT void *const MPI_UNWEIGHTED = (void *)UNWEIGHTED, *const MPI_WEIGHTS_EMPTY = (void *)WEIGHTS_EMPTY,
     *const MPI_T_PVAR_ALL_HANDLES = (void *)-1;
-#define IS_IN_PLACE(p) ((p) == mpipriv1_ + 1 || (p) == &MPIR_F08_MPI_IN_PLACE)
-#define IS_BOTTOM(p) ((p) == mpipriv1_ || (p) == &MPIR_F08_MPI_BOTTOM)
-#define IS_IGNORED(p) ((p) == mpipriv1_ + 2 || (p) == mpipriv2_ || \
-    (p) == MPIR_F08_MPI_STATUS_IGNORE_OBJ || (p) == MPIR_F08_MPI_STATUSES_IGNORE_OBJ)
-#define IS_UNWEIGHTED(p) ((p) == &mpifcmb5_ || IS_CONSTANT(p, F08_CONSTANT(unweighted)))
-#define IS_WEIGHTS_EMPTY(p) ((p) == &mpifcmb9_ || IS_CONSTANT(p, F08_CONSTANT(weights_empty)))
 #endif
+
+/* The other copies of each kind of sentinel that Fortran code binds to. Each list ends with NULL.
+   Two scopes are added, and no kind has more than 4 symbols. */
+static void *_Atomic other_sentinels[SENTINEL_KIND_COUNT][2 * 4 + 1];
+
+static inline __attribute__((always_inline)) int is_sentinel(int kind, const void *address) {
+#define COMPARE_SENTINEL(own_kind, symbol, offset) if (kind == own_kind && address == (char *)&symbol + offset) return 1;
+    FOR_EACH_SENTINEL(COMPARE_SENTINEL)
+    for (void *_Atomic *other = other_sentinels[kind]; *other; other++)
+        if (*other == address) return 1;
+    return 0;
+}
+
+HELPER void add_sentinel(int kind, char *symbol, int offset) {
+    if (!symbol || is_sentinel(kind, symbol + offset)) return;
+    int index = 0;
+    while (other_sentinels[kind][index]) index++;
+    if (index + 1 >= (int)(sizeof *other_sentinels / sizeof(void *))) abort();
+    other_sentinels[kind][index] = symbol + offset;
+}
+
+/* The Fortran library calls this for each scope in which Fortran code finds the sentinels. */
+EXPORT void MPIX_Add_sentinels(void *(*find_symbol)(const char *)) {
+#define ADD_SENTINEL(kind, symbol, offset) add_sentinel(kind, find_symbol(#symbol), offset);
+    FOR_EACH_SENTINEL(ADD_SENTINEL)
+}
+
+/* These include the special addresses of C. */
+#define IS_IN_PLACE(p) ((!IS_MPICH && (p) == (void *)1) || is_sentinel(IN_PLACE_SENTINEL, p))
+#define IS_BOTTOM(p) is_sentinel(BOTTOM_SENTINEL, p)
+#define IS_IGNORED(p) ((!IS_MPICH && !(p)) || is_sentinel(STATUS_SENTINEL, p))
+#define IS_STANDARD (!IS_MPICH && !IS_OPEN_MPI)
+#define IS_UNWEIGHTED(p) ((IS_STANDARD && (p) == (void *)10) || is_sentinel(UNWEIGHTED_SENTINEL, p))
+#define IS_WEIGHTS_EMPTY(p) ((IS_STANDARD && (p) == (void *)11) || is_sentinel(WEIGHTS_EMPTY_SENTINEL, p))
 
 HELPER void *import_buffer(void *address) {
     return IS_IN_PLACE(address) ? IN_PLACE : IS_BOTTOM(address) ? NULL : address;
@@ -189,10 +192,11 @@ HELPER void export_indices(int *indices, int count) {
     for (int index = 0; index < count; index++) indices[index] += indices[index] >= 0;
 }
 
-/* Returns a Fortran string as a C string, without the blanks at its end. */
+/* Returns a Fortran string as a C string, without the blanks at both ends. */
 HELPER char *import_string(Temporary *temporary, const char *text, int length, int minimum_size) {
     char *copy = allocate_temporary(temporary, length + 1 + minimum_size);
     while (length > 0 && text[length - 1] == ' ') length--;
+    while (length > 0 && *text == ' ') text++, length--;
     copy[length] = 0;
     return memcpy(copy, text, length);
 }
@@ -233,6 +237,9 @@ HELPER void run_f08_operation(UserFunction *function, void *input, void *output,
     if (has_intel_descriptors) run_fortran_operation(function, &input, &output, count, datatype);
     else run_fortran_operation(function, input, output, count, datatype);
 }
+
+/* The wrapper that this thread's Fortran call runs. That routine's PMPI call has Fortran's binding. */
+HELPER __thread void *running_wrapper;
 
 static int64_t attribute_slots[ATTRIBUTE_SLOT_COUNT];
 

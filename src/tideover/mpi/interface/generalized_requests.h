@@ -27,7 +27,7 @@ static int run_request_callbacks(Callbacks *item) {
     int first_error = 0;
     for (Callbacks *next; item; item = next) {
         int is_fortran = item->binding != C_BINDING, actions = item->actions, error = 0, result = 0;
-        int64_t extra_state = is_fortran ? (int64_t)&item->extra_state : item->extra_state;
+        int64_t extra_state = item->extra_state; /* In Fortran, the address of the program's variable. */
         int is_complete = !!(actions & IS_COMPLETE);
         next = item->next, item->actions = 0;
         int query_error = actions & QUERY_ACTION ? run_query(item, extra_state, is_fortran) : 0;

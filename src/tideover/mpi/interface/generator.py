@@ -35,6 +35,11 @@ _SCALAR_TYPES = {
     **dict.fromkeys(("aint", "value"), ("int64_t", "int64_t")),
     **dict.fromkeys(("oldaint", "oldvalue"), ("int64_t", "int")),
 }
+# The results of these, and of the routines with a callback, depend on the caller's language.
+_BINDING_NAMES = (
+    *("Grequest_start", "Op_create", "Cart_create", "Cart_sub", "Intercomm_merge"),
+    "Info_get_string",
+)
 _MAX_STRING_SIZE = 1024  # Of any string that a handler writes.
 
 
@@ -53,6 +58,7 @@ def generate_source(abi: Abi) -> str:
     ]
     if abi is MPICH:
         lines.append('#include "sections.h"')
+        lines += _define_wrappers()
     lines += define_procedures(abi)
     for routine in ROUTINES.values():
         if not routine.is_internal:
@@ -64,8 +70,36 @@ def generate_source(abi: Abi) -> str:
         lines += define_function("int", symbols, [], body)
     for name in REFUSED_EXTENSION_NAMES:
         body = f'return CALL("Refuse_call", C_BINDING, (int64_t)"MPIX_{name}");'
-        lines += define_function("int", list_c_symbols(name, "MPIX"), [], body)
+        symbols = [*list_c_symbols(name, "MPIX"), *list_fortran_symbols(name, "mpix")]
+        for suffix in ("f08", "f08ts"):
+            symbols += list_f08_symbols(name, suffix, "mpix")
+        lines += define_function("int", symbols, [], body)
     return "\n".join(lines) + "\n"
+
+
+def _is_wrappable(routine: Routine) -> bool:
+    """Return whether Fortran's arguments can be given to the C routine.
+
+    MPICH itself does not pass the values of attributes to it.
+    """
+    kinds = {parameter.kind for parameter in routine.parameters}
+    has_fortran_values = "callback_adapter" not in kinds and kinds & {"value", "oldvalue"}
+    return not (routine.is_internal or has_fortran_values or kinds & {"oldaint", "attribute_slots"})
+
+
+def _define_wrappers() -> Iterator[str]:
+    """MPICH's Fortran routines call those of C, which the program may have wrapped."""
+    names = ["Wtime", "Pcontrol", *(item.name for item in filter(_is_wrappable, ROUTINES.values()))]
+    yield from (f"static void *wrapper_{name};" for name in names)
+    yield "static const struct { const char *name; void **function; } wrappers[] = {"
+    yield from (f'    {{"PMPI_{name}", &wrapper_{name}}},' for name in names)
+    yield "};"
+    yield """EXPORT void MPIX_Find_wrappers(void *(*find_symbol)(const char *)) {
+    for (size_t index = 0; index < sizeof wrappers / sizeof *wrappers; index++) {
+        void *function = find_symbol(wrappers[index].name + 1);
+        if (function != find_symbol(wrappers[index].name)) *wrappers[index].function = function;
+    }
+}"""
 
 
 def _define_tables(abi: Abi) -> Iterator[str]:
@@ -106,7 +140,10 @@ def _define_entry_points(routine: Routine, abi: Abi) -> Iterator[str]:
     symbols = {_Language.C: list_c_symbols(name), _Language.FORTRAN: list_fortran_symbols(name)}
     if name in ("Alloc_mem", "Win_allocate", "Win_allocate_shared", "Win_shared_query"):
         symbols[_Language.FORTRAN] += list_fortran_symbols(f"{name}_cptr")
-    f08_language = _Language.F08 if kinds & {"address", "operation_adapter"} else _Language.FORTRAN
+    # MPICH's mpi_f08 calls a wrapper only if the routine has a choice buffer.
+    skips_wrapper = abi is MPICH and not kinds & {"buffer", "location"}
+    is_distinct = skips_wrapper or kinds & {"address", "operation_adapter"}
+    f08_language = _Language.F08 if is_distinct else _Language.FORTRAN
     symbols.setdefault(f08_language, []).extend(list_f08_symbols(name, "f08"))
     if abi is MPICH and kinds & {"buffer", "location"}:
         symbols[_Language.F08_DESCRIPTORS] = list_f08_symbols(name, "f08ts")
@@ -139,10 +176,18 @@ class _EntryPoint:
         name, parameters = self.routine.name, self.routine.parameters
         for index, parameter in enumerate(parameters):
             self._add_parameter(index, parameter)
-        binding = int(self.abi.binding | (Binding.FORTRAN if self.is_fortran else 0))
+        binding = str(int(self.abi.binding | (Binding.FORTRAN if self.is_fortran else 0)))
+        is_wrappable = self.abi is MPICH and _is_wrappable(self.routine)
+        uses_binding = name in _BINDING_NAMES or any(
+            parameter.kind == "callback_adapter" for parameter in parameters
+        )
+        if is_wrappable and uses_binding and not self.is_fortran:
+            binding = f"running_wrapper == &wrapper_{name} ? {Binding.FORTRAN:d} : C_BINDING"
         call = f'tideover_call("{name}", {binding}, values, {len(parameters)})'
         if name in LOCAL_NAMES:
             call = f"run_{name}({binding}, values)"
+        if is_wrappable and self.language in (_Language.FORTRAN, _Language.F08_DESCRIPTORS):
+            call = f"wrapper_{name} ? {self._call_wrapper(uses_binding)} : {call}"
         statements = [
             f"int64_t values[{len(parameters) or 1}]",
             *self.scalar_statements,
@@ -159,6 +204,22 @@ class _EntryPoint:
             declarations + self.length_declarations,
             "".join(f"\n    {statement};" for statement in statements) + "\n",
         )
+
+    def _call_wrapper(self, uses_binding: bool) -> str:
+        """Return an expression. A file's handle has 64 bits in C."""
+        wrapper, before, after, arguments = f"wrapper_{self.routine.name}", [], [], []
+        if uses_binding:
+            before, after = [f"running_wrapper = &{wrapper}"], ["running_wrapper = NULL"]
+        for index, parameter in enumerate(self.routine.parameters):
+            if parameter.kind == "file" and parameter.direction:
+                before.append(f"int64_t file = *(int *)a{index}")
+                after.append(f"*(int *)a{index} = file")
+                arguments.append("(int64_t)&file")
+            elif not parameter.is_hidden:
+                arguments.append(f"values[{index}]")
+        types = ", ".join(["int64_t"] * len(arguments)) or "void"
+        call = f"int code = ((int (*)({types})){wrapper})({', '.join(arguments)})"
+        return f"({{ {'; '.join((*before, call, *after))}; code; }})"
 
     def _add_parameter(self, index: int, parameter: Parameter) -> None:
         kind, statements = parameter.kind, self.scalar_statements

@@ -25,14 +25,13 @@ def list_c_symbols(name: str, prefix: str = "MPI") -> list[str]:
     return [f"{prefix}_{name}", f"P{prefix}_{name}"]
 
 
-def list_fortran_symbols(name: str) -> list[str]:
-    return [
-        f"{prefix}_{name.lower()}{suffix}" for prefix in ("mpi", "pmpi") for suffix in ("_", "__")
-    ]
+def list_fortran_symbols(name: str, prefix: str = "mpi") -> list[str]:
+    prefixes = prefix, f"p{prefix}"
+    return [f"{item}_{name.lower()}{suffix}" for item in prefixes for suffix in ("_", "__")]
 
 
-def list_f08_symbols(name: str, suffix: str) -> list[str]:
-    return [f"{prefix}_{name.lower()}_{suffix}_" for prefix in ("mpi", "pmpi", "pmpir")]
+def list_f08_symbols(name: str, suffix: str, prefix: str = "mpi") -> list[str]:
+    return [f"{item}_{name.lower()}_{suffix}_" for item in (prefix, f"p{prefix}", f"p{prefix}r")]
 
 
 def _list_module_symbols(module: str, name: str, flang_kind: str = "P") -> list[str]:
@@ -51,7 +50,7 @@ def define_function(
 
 
 def define_procedures(abi: Abi) -> Iterator[str]:
-    yield from _define_functions()
+    yield from _define_functions(abi)
     yield from _define_status_functions()
     yield from _define_callbacks()
     yield from _define_sizeof(abi)
@@ -76,21 +75,32 @@ def _list_callback_symbols(name: str) -> list[str]:
     return symbols + _list_module_symbols("mpi_f08_callbacks", f"mpi_{name}")
 
 
-def _define_functions() -> Iterator[str]:
+def _define_functions(abi: Abi) -> Iterator[str]:
     for name, value in (("Wtime", "read_clock() - start_seconds"), ("Wtick", "1e-9")):
-        symbols = list_c_symbols(name) + _list_all_fortran_symbols(name)
+        symbols = list_c_symbols(name) + list_f08_symbols(name, "f08")
         yield from define_function("double", symbols, [], f"return {value};")
+        if abi is MPICH and name == "Wtime":
+            value = f"wrapper_Wtime ? ((double (*)(void))wrapper_Wtime)() : {value}"
+        yield from define_function("double", list_fortran_symbols(name), [], f"return {value};")
     for name, operator in (("Aint_add", "+"), ("Aint_diff", "-")):
         for symbols, star in ((list_c_symbols(name), ""), (_list_all_fortran_symbols(name), "*")):
             parameters = [f"uint64_t {star}a", f"uint64_t {star}b"]
             body = f"return {star}a {operator} {star}b;"
             yield from define_function("uint64_t", symbols, parameters, body)
-    symbols = [*list_c_symbols("Pcontrol"), *_list_all_fortran_symbols("Pcontrol")]
+    body = "if (wrapper_Pcontrol) ((int (*)(int, ...))wrapper_Pcontrol)(*level);" * (abi is MPICH)
+    yield from define_function("void", list_fortran_symbols("Pcontrol"), ["int *level"], body)
+    if abi is MPICH:  # Its C++ library imports these, whose names differ between its versions.
+        names = "Keyval_set_proxy", "Op_set_cxx", "Errhandler_set_cxx"
+        symbols = [f"{prefix}_{name}" for prefix in ("MPII", "MPIR") for name in names]
+        body = 'CALL("Refuse_call", C_BINDING, (int64_t)"a C++ routine that registers a callback");'
+        yield from define_function("void", symbols, [], body)
+    symbols = [*list_c_symbols("Pcontrol"), *list_f08_symbols("Pcontrol", "f08")]
     symbols += [*_list_all_fortran_symbols("F_sync_reg"), *list_f08_symbols("F_sync_reg", "f08ts")]
     symbols += _list_callback_symbols("conversion_fn_null")
     # A program that asks for support of a GPU gets the answer "no".
     for name in ("cuda", "rocm", "hip", "ze"):
-        symbols += list_c_symbols(f"Query_{name}_support", "MPIX")
+        symbols += list_c_symbols(routine := f"Query_{name}_support", "MPIX")
+        symbols += list_fortran_symbols(routine, "mpix") + list_f08_symbols(routine, "f08", "mpix")
     yield from define_function("int", symbols, [], "return 0;")
     body = 'return tideover_call("Set_step", C_BINDING, (int64_t[]){word, (int64_t)is_due}, 2);'
     parameters = ["int64_t word", "int *is_due"]
@@ -121,7 +131,8 @@ def _define_status_functions() -> Iterator[str]:
         yield from define_function("int", symbols, ["Status *status", "int value"], body)
     for name, (parameters, body) in functions.items():
         symbols = _list_all_fortran_symbols(name)
-        symbols += _list_module_symbols("mpi_f08_types", f"mpi_{name.lower()}")
+        for prefix in ("mpi", "pmpi"):
+            symbols += _list_module_symbols("mpi_f08_types", f"{prefix}_{name.lower()}")
         body += " if (error) *error = 0;"
         yield from define_function("void", symbols, [*parameters, "int *error"], body)
 
@@ -163,7 +174,8 @@ def _define_sizeof(abi: Abi) -> Iterator[str]:
             symbols = _list_module_symbols("mpi_f08_types", prefix + name)
         else:
             shapes = ["scalar", *(f"r{rank}" for rank in range(1, 16))]
-            symbols = [f"mpi_sizeof_{name}_{shape}_" for shape in shapes]
+            prefixes = "mpi", "pmpi"
+            symbols = [f"{item}_sizeof_{name}_{shape}_" for item in prefixes for shape in shapes]
         symbols_by_size.setdefault(size, []).extend(symbols)
     for size, symbols in symbols_by_size.items():
         body = f"*size = {size}; if (error) *error = 0;"

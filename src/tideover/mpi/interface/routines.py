@@ -92,7 +92,7 @@ _COMMUNICATION = {
     "Pack_external": "string buffer count type >buffer aint &aint",
     "Unpack_external": "string buffer aint &aint >buffer count type",
     "Pack_external_size": "string count type >aint",
-    "Grequest_start": "pointer pointer pointer value >request",
+    "Grequest_start": "pointer pointer pointer pointer >request",
     "Grequest_complete": "request",
     "Reduce_local": _REDUCTION,
     "Op_create": "pointer int >op @operation_adapter",
