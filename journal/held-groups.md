@@ -16,9 +16,9 @@ But the file server, which the simulator does not model, did serve its peers dur
 |---|---|
 | Load again whenever the generation changes | A pause without a replacement would restart the survivors, against P5. |
 | Serve no call during a hold | Another group's capture may still read a file through this one. |
-| Each call names the last checkpoint that its sender has left, and waits while the receiver is held at that one | Chosen. A new generation closes the connection, and the call with it. `tests/filesystem/test_held_group.py` checks two servers' peers; no test has the whole sequence in a job. |
+| Each call names the last checkpoint that its sender has left, and waits while the receiver is held at that one | Chosen. A new generation closes the connection, and the call with it. The simulator has the whole sequence. |
 
-A server learns that its group goes on from a message that the agent sends before the ranks are thawed, and does not confirm it. A rank's first call could in principle overtake that message.
+At first a server did not confirm that its group goes on, so a rank's first call could overtake that message, and replies did not wait. [KB-1](bugs/bug-kb-1-append-survives-rollback.md) has both fixes.
 
 ## The other seed
 

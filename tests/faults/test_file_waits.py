@@ -29,6 +29,15 @@ comm, MIB = MPI.COMM_WORLD, 1 << 20
 buffer = memoryview(random.Random(0).randbytes(2 * MIB))
 blocks = [buffer[index : index + MIB] for index in range(BLOCK_COUNT)]
 """
+# With a notice or a `--max-loss` of 8 s, a file server takes 83 MB, or twice that for a freeze.
+APPENDING_SOURCE = """
+pass_gate(comm)
+if comm.rank == 0:
+    descriptor = os.open("history", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    report("call")
+    assert os.writev(descriptor, blocks) == len(blocks) * MIB
+comm.Barrier()
+"""
 
 
 def create_data(block_count):
@@ -53,14 +62,18 @@ def suspend_process(process):
         process.resume()
 
 
+def start_call(job):
+    job.gates.open_count = 1
+    job.wait_until(lambda: job.gates.list_reports("call", 0), "the call")
+
+
 def reclaim_during_call(sandbox_job, rank):
     """Suspend the store, open gate 0, and move `rank` once rank 0 has begun its call."""
     job, status = sandbox_job.job, sandbox_job.advance_to_gate(0)
     node = gated.find_node(status, rank)
     takeover_count = len(job.read_events(history.TakeoverFinished))
     with suspend_process(job.find_file_server()):
-        job.gates.open_count = 1
-        job.wait_until(lambda: job.gates.list_reports("call", 0), "the call")
+        start_call(job)
         os.kill(node.pid, signal.SIGTERM)
         job.wait_for_events(history.TakeoverFinished, takeover_count + 1)
     assert sandbox_job.finish()["rollback_count"] == 0
@@ -116,24 +129,56 @@ def test_takeover_interrupts_a_read_that_waits_for_the_store(job):
     assert sandbox_job.stdout.split() == [expected, "trailer"]
 
 
-def test_wait_for_the_store_that_no_freeze_can_end_does_not_fail_the_job(job):
-    """EXT-1, CORE-104. The notice causes tries at a cut, for four times the program's allowance."""
-    (job.root / "home" / "tables").mkdir()
-    source = """
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "os.stat(path + '/file').st_size",
+        "open(path + '/file', 'a').tell()",
+        "len(os.listdir(path))",
+    ],
+    ids=["stat", "open", "list"],
+)
+def test_takeover_interrupts_a_call_that_waits_for_the_record_of_a_directory(job, expression):
+    """FILE-118. The store records a directory outside the launch directory at its first use."""
+    (path := job.root / "tmp" / "tables").mkdir()
+    (path / "file").write_text("x")
+    source = f"""
+        os.stat(path := {str(path)!r})
         pass_gate(comm)
         if comm.rank == 0:
             report("call")
-            os.listdir(os.path.expanduser("~/tables"))
+            print({expression})
         comm.Barrier()
     """
-    sandbox_job = start_job(job, 0, source, "--max-loss=8s", "--checkpoint-interval=3s")
+    sandbox_job = start_job(job, 0, source)
+    reclaim_during_call(sandbox_job, 0)
+    assert sandbox_job.stdout == "1\n"
+
+
+@pytest.mark.xfail(strict=True, reason="EXT-10: an append beyond the overdraft cannot be restarted")
+def test_takeover_succeeds_during_a_large_append(job):
+    sandbox_job = start_job(job, 256, APPENDING_SOURCE, "--notice=8s")
+    node = gated.find_node(sandbox_job.advance_to_gate(0), 0)
+    with suspend_process(job.find_file_server()):
+        start_call(job)
+        os.kill(node.pid, signal.SIGTERM)
+        time.sleep(8)  # The length of the notice.
+        job.kill_nodes([node])
+    assert sandbox_job.finish()["rollback_count"] == 0
+
+
+def test_wait_for_the_store_that_no_freeze_can_end_does_not_fail_the_job(job):
+    """EXT-1, CORE-104. The notice causes tries at a cut, for four times the program's allowance."""
+    options = ("--max-loss=8s", "--checkpoint-interval=3s")
+    sandbox_job = start_job(job, 256, APPENDING_SOURCE, *options)
     node = gated.find_node(sandbox_job.advance_to_gate(0), 1)
     with suspend_process(job.find_file_server()):
-        job.gates.open_count = 1
-        job.wait_until(lambda: job.gates.list_reports("call", 0), "the call")
+        start_call(job)
         os.kill(node.pid, signal.SIGTERM)
         time.sleep(16)  # The length of the outage.
     sandbox_job.finish()
+    is_equal = job.read_output()["history"] == create_data(256)
+    assert is_equal
 
 
 def test_lost_work_directory_is_a_fault_of_the_node(job):

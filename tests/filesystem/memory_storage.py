@@ -84,6 +84,9 @@ class PlainHost:
         paths = sorted(self._launch_directory.rglob("*"))
         return tuple(bytes(path) for path in paths if path.lstat().st_ino == status.st_ino)
 
+    async def load_directory(self, path):
+        pass
+
     async def get_status(self, path):
         await asyncio.sleep(0)
         if self._is_hidden(path) or not os.path.lexists(path):

@@ -24,7 +24,7 @@ class FileServer:
         self._instance, self._host, self._world = instance, host, host.world
         self._continue_ranks = continue_ranks
         self._is_enabled = self._world.scenario.has_shared_files
-        self._serial = 0
+        self._serial, self._home = 0, None
         self.reset(None)
 
     def reset(self, checkpoint_id):
@@ -63,7 +63,7 @@ class FileServer:
         if (home := instance if group == instance.group else instance.links.connect(group)) is None:
             self._call_later(POLL_SECONDS, self._continue_ranks)
             return
-        self.is_in_call = True
+        self.is_in_call, self._home = True, home.files
         self._send_frame(home.files, home.files._serve_append, self, instance.image.iteration)
 
     def _confirm_leaving(self):
@@ -88,7 +88,8 @@ class FileServer:
 
     def _check_link(self, peer, generation):
         """A peer that has been lost leaves the frame unacknowledged."""
-        if self.is_in_call and not self._instance.links.can_reach(peer._host):
+        is_awaited = self.is_in_call and peer is self._home
+        if is_awaited and not self._instance.links.can_reach(peer._host):
             self._instance.links.report_failure(peer._host.id, generation, peer._instance.id)
 
     def _receive(self, sender, generation, mark, deadline, handle, arguments):

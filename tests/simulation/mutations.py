@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from tests.simulation.files import FileServer
 from tests.simulation.ranks import Instance
 from tideover.protocol import agent, instructions, records
 from tideover.protocol.cache import CacheState
@@ -16,6 +17,7 @@ from tideover.protocol.coordinator.recovery import Recovery
 from tideover.protocol.coordinator.restore_point import RestorePoint
 from tideover.protocol.coordinator.retention import Retention
 from tideover.protocol.coordinator.transfers import Transfers
+from tideover.protocol.hold_fence import HoldFence
 from tideover.protocol.identifiers import parse_epoch
 from tideover.protocol.instance import InstanceState
 from tideover.protocol.records import Commit, Record
@@ -295,3 +297,35 @@ def return_before_flush(monkeypatch):
         return any(commit.stage in ("return", "epilogue") for commit in self.tail.commits)
 
     monkeypatch.setattr(Log, "may_return", has_returned)
+
+
+def remove_hold_fence(monkeypatch):
+    """Let a held group serve the file calls of peers that have resumed."""
+    monkeypatch.setattr(HoldFence, "blocks_frame", lambda self, sender_mark: False)
+
+
+def resume_before_confirmation(monkeypatch):
+    """Let ranks leave a hold before their file server has."""
+    leave_hold = FileServer.leave_hold
+
+    def leave_without_wait(self):
+        leave_hold(self)
+        self.is_leaving_hold = False
+
+    monkeypatch.setattr(FileServer, "leave_hold", leave_without_wait)
+
+
+def blame_program_for_waits(monkeypatch):
+    """Count a thread that waits for the store or a peer as the program's obstacle."""
+    collect_reports = CutState.collect_reports
+
+    def collect_without_cause(self, *arguments):
+        collect_reports(self, *arguments)
+        self.wait_cause = None
+
+    monkeypatch.setattr(CutState, "collect_reports", collect_without_cause)
+
+
+def lift_pause_for_obstacles(monkeypatch):
+    """Let paused ranks run for as long as an obstacle delays the cut."""
+    monkeypatch.setattr("tideover.protocol.instance.OBSTACLE_FACTOR", 1e9)

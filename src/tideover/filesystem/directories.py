@@ -83,6 +83,8 @@ class Directories:
     @remote
     async def find_entry(self, parent: Parent, name: bytes, reader: int) -> Entry | None:
         """Wait while the entry is locked, so that a rename is atomic."""
+        if parent.host_path is not None and (parent.inode, name) not in self._entries:
+            await self._context.host.load_directory(parent.host_path)
         async with self._entry_mutexes.hold(key := (parent.inode, name)):
             entry = await self._read_entry(parent, name)
         if entry and _is_copied(entry) and reader != self._context.placement.group:

@@ -230,9 +230,9 @@ class FileRequests:
             (index,) = fuse.UINT32.unpack_from(request.body, fuse.IOCTL_IN.size)
             return fuse.IOCTL_OUT + self._pack_lock_record(request.inode, handle, index)
         if command == references.INTERRUPT_IOCTL:
-            fields = references.TRANSFER_RECORD.unpack_from(request.body, fuse.IOCTL_IN.size)
-            transfer = references.BlockedTransfer(*fields)
-            is_interrupted = self.context.device.refused_requests.interrupt_transfer(transfer)
+            fields = references.CALL_RECORD.unpack_from(request.body, fuse.IOCTL_IN.size)
+            call = references.FileCall(*fields)
+            is_interrupted = self.context.device.refused_requests.interrupt_call(call)
             return fuse.IOCTL_OUT + bytes([is_interrupted])
         if command == references.PREPARE_SNAPSHOT_IOCTL:
             return fuse.IOCTL_OUT + await self._prepare_snapshot()

@@ -64,6 +64,8 @@ class Listings:
     async def _create_listing(self, directory: int) -> _SavedListing:
         known = self._context.kernel[directory]
         parent = known.names[-1][0] if known.names else directory
+        if known.attributes.host_path is not None:
+            await self._context.host.load_directory(known.attributes.host_path)
         entries = await self._directories.list_entries(directory, known.attributes.host_path)
         dots = [(b".", Entry(directory, stat.S_IFDIR)), (b"..", Entry(parent, stat.S_IFDIR))]
         return _SavedListing(directory, dots + entries)

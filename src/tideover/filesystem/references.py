@@ -29,8 +29,8 @@ LOCK_RECORD = struct.Struct("<IIIIQQ")
 GET_LOCK_IOCTL = 3 << 30 | LOCK_RECORD.size << 16 | 0x7701  # _IOWR('w', 1, LOCK_RECORD)
 FINISH_RESTORE_IOCTL = 0x7702  # _IO('w', 2)
 PREPARE_SNAPSHOT_IOCTL = 2 << 30 | MAX_MESSAGE_BYTES << 16 | 0x7703  # _IOR('w', 3, char[])
-TRANSFER_RECORD = struct.Struct("<IQQ??")  # A `BlockedTransfer`. The reply is a boolean.
-INTERRUPT_IOCTL = 3 << 30 | TRANSFER_RECORD.size << 16 | 0x7704  # _IOWR('w', 4, TRANSFER_RECORD)
+CALL_RECORD = struct.Struct("<IIQQ")  # A `FileCall`. The reply is a boolean.
+INTERRUPT_IOCTL = 3 << 30 | CALL_RECORD.size << 16 | 0x7704  # _IOWR('w', 4, CALL_RECORD)
 _FLOCK = struct.Struct("hhqqi4x")
 
 
@@ -60,14 +60,20 @@ class FileLock(msgspec.Struct, frozen=True, array_like=True):
     length: int
 
 
-class BlockedTransfer(NamedTuple):
-    """A system call of thread `tid` that reads or writes. `is_append` means RWF_APPEND."""
+class CallKind(enum.IntEnum):
+    READ = 1
+    WRITE = 2
+    APPEND = 3  # With RWF_APPEND. A request itself shows O_APPEND.
+    NAMES = 4  # It resolves a path, or lists a directory.
+
+
+class FileCall(NamedTuple):
+    """The system call in which thread `tid` waits. `inode` and `byte_count` are a transfer's."""
 
     tid: int
-    inode: int
-    byte_count: int
-    is_write: bool
-    is_append: bool
+    kind: CallKind
+    inode: int = 0
+    byte_count: int = 0
 
 
 def get_inode_path(inode: int) -> bytes:
@@ -123,9 +129,9 @@ def finish_restore() -> None:
     _control_server(FINISH_RESTORE_IOCTL)
 
 
-def interrupt_transfer(transfer: BlockedTransfer) -> bool:
-    """Return whether `transfer` waits for the store and now fails. The caller must restart it."""
-    return bool(_control_server(INTERRUPT_IOCTL, TRANSFER_RECORD.pack(*transfer))[0])
+def interrupt_call(call: FileCall) -> bool:
+    """Return whether `call` waits for the store and now fails. The caller must restart it."""
+    return bool(_control_server(INTERRUPT_IOCTL, CALL_RECORD.pack(*call))[0])
 
 
 def _control_server(command: int, argument: bytes = bytes(MAX_MESSAGE_BYTES)) -> bytes:

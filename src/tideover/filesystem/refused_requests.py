@@ -1,4 +1,4 @@
-"""The kernel's reads and writes between two tries. `waits.py` explains why a try is refused."""
+"""The kernel's requests between two tries. `waits.py` explains why a try is refused."""
 
 import asyncio
 import contextlib
@@ -7,10 +7,11 @@ import os
 
 from tideover.filesystem import kernel_protocol as fuse
 from tideover.filesystem.kernel_protocol import Opcode
-from tideover.filesystem.references import BlockedTransfer
+from tideover.filesystem.references import CallKind, FileCall
 from tideover.filesystem.waits import Waits
 
 RETRY_SECONDS = 0.1
+_NAME_OPCODES = (Opcode.LOOKUP, Opcode.READDIR)
 
 
 @dataclasses.dataclass(slots=True)
@@ -21,17 +22,19 @@ class _RefusedRequest:
     body: bytes
     is_interrupted: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
 
-    def belongs_to(self, transfer: BlockedTransfer) -> bool:
-        """Return whether the restart of `transfer` replaces this request."""
-        if (self.tid, self.inode) != (transfer.tid, transfer.inode):
+    def belongs_to(self, call: FileCall) -> bool:
+        """Return whether the restart of `call` replaces this request."""
+        if call.kind == CallKind.NAMES:
+            return self.tid == call.tid and self.opcode in _NAME_OPCODES
+        if (self.tid, self.inode) != (call.tid, call.inode):
             return False
-        if not transfer.is_write:
+        if call.kind == CallKind.READ:
             return self.opcode == Opcode.READ
         if self.opcode != Opcode.WRITE or fuse.is_mapped_write(self.body):
             return False
         _, _, size, _, flags = fuse.TRANSFER_IN.unpack_from(self.body)
-        is_append = transfer.is_append or bool(flags & os.O_APPEND)
-        return not is_append or size == transfer.byte_count  # Its earlier parts cannot be undone.
+        is_append = call.kind == CallKind.APPEND or bool(flags & os.O_APPEND)
+        return not is_append or size == call.byte_count  # Its earlier parts cannot be undone.
 
 
 class RefusedRequests:
@@ -43,7 +46,7 @@ class RefusedRequests:
 
     async def wait_for_retry(self, opcode: int, tid: int, inode: int, body: bytes) -> bool:
         """Return True when the request is to be repeated, or False if it must fail with EINTR."""
-        assert opcode in (Opcode.READ, Opcode.WRITE, Opcode.FALLOCATE), opcode
+        assert opcode in (Opcode.READ, Opcode.WRITE, Opcode.FALLOCATE, *_NAME_OPCODES), opcode
         request = _RefusedRequest(opcode, tid, inode, body)
         self._requests[id(request)] = request
         with self._waits.count_wait("store"), contextlib.suppress(TimeoutError):
@@ -52,9 +55,9 @@ class RefusedRequests:
         del self._requests[id(request)]
         return not request.is_interrupted.is_set()
 
-    def interrupt_transfer(self, transfer: BlockedTransfer) -> bool:
-        """Fail the refused requests of `transfer`. Return whether it has any."""
-        requests = [item for item in self._requests.values() if item.belongs_to(transfer)]
+    def interrupt_call(self, call: FileCall) -> bool:
+        """Fail the refused requests of `call`. Return whether it has any."""
+        requests = [item for item in self._requests.values() if item.belongs_to(call)]
         for request in requests:
             request.is_interrupted.set()
         return bool(requests)

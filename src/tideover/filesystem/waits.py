@@ -1,4 +1,4 @@
-"""The waits of reads and writes for the store, and how they give way to a freeze.
+"""The waits of reads, writes, lookups and listings for the store, which give way to a freeze.
 
 A thread in a file call cannot be stopped before its request has a reply. So while the agent stops
 ranks, a wait for the store fails with `REFUSAL_ERRNO`. That error leaves no lock and no call in

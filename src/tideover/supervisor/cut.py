@@ -21,6 +21,8 @@ from tideover.supervisor.words import StepWords
 # An MPI call may copy a large buffer, or a process may be stopped.
 PARK_TIMEOUT_SECONDS = 5.0
 PAUSE_RETRY_SECONDS = 0.05
+# While a thread waits in a file call, the others run only while the agent's messages are read.
+TIMEOUT_RETRY_SECONDS = 0.002
 _STORAGE_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.ENOMEM, errno.EIO, errno.EROFS)
 
 
@@ -163,8 +165,8 @@ class GroupCut:
             if not self._trees.is_frozen:
                 self._trees.stop()
             self._owes_pause, self.due_time = False, math.inf
-        except StopTimeoutError:  # The other threads must not run for as long as that one waits.
-            self.due_time = 0.0
+        except StopTimeoutError:
+            self.due_time = time.monotonic() + TIMEOUT_RETRY_SECONDS
         except RetryError:
             self.due_time = time.monotonic() + PAUSE_RETRY_SECONDS
 

@@ -16,7 +16,7 @@ from tideover.tracing import arch, kills, ptrace, safe_points, virtual_cpu
 from tideover.tracing.affinity import AFFINITY_CALLS, HiddenAffinities
 from tideover.tracing.arch import BATCH_SYSTEM_CALL_OFFSET, Registers
 from tideover.tracing.batch import CONTROL_ADDRESSES, CallBatch
-from tideover.tracing.blocked_transfers import BlockedTransfers
+from tideover.tracing.call_restarts import CallRestarts
 from tideover.tracing.observed_calls import SENDING_CALLS, ObservedCalls
 from tideover.tracing.ptrace import Event, Request
 from tideover.tracing.queries import ProcessAnswers
@@ -75,7 +75,7 @@ class Tracer:
         self._tracees: dict[int, Tracee] = {}
         self._trees = TracedTrees(self._statuses, self._signals, self._tracees, {})
         self._calls = ObservedCalls(self._trees)
-        self._transfers = BlockedTransfers(self._statuses)
+        self._restarts = CallRestarts(self._statuses)
         self.clock_cookie = self._calls.clocks.cookie
         self.affinities = HiddenAffinities(self._tracees)
         self._events: list[TracerEvent] = []
@@ -275,7 +275,7 @@ class Tracer:
                 break
             if not self._statuses.wait_until_readable(_EXIT_POLL_SECONDS):
                 self._check_main_threads(running)
-                if self._transfers.interrupt_calls(running):
+                if self._restarts.interrupt_calls(running):
                     deadline = max(deadline, time.monotonic() + _RESTART_SECONDS)
             if running and time.monotonic() > deadline:
                 raise StopTimeoutError(
@@ -374,13 +374,13 @@ class Tracer:
         self._root_pids.discard(tid)
         self._starting_pids.discard(tid)
         self._calls.forget_thread(tid)
-        self._transfers.forget_thread(tid)
+        self._restarts.forget_thread(tid)
         self.affinities.bound_cpus.pop(tid, None)
 
     def _handle_stop(self, tracee: Tracee, status: int) -> None:
         tid, event, number = tracee.tid, status >> 16, os.WSTOPSIG(status)
         tracee.is_interrupted = tracee.is_held = False
-        if self._transfers.restart_call(tracee, status):
+        if self._restarts.restart_call(tracee, status):
             return
         if event == Event.STOP:
             was_stopped, tracee.is_group_stopped = tracee.is_group_stopped, number != signal.SIGTRAP

@@ -112,6 +112,14 @@ class HostView:
     def save(self) -> bytes:
         return msgspec.msgpack.encode(self._records)
 
+    async def load_directory(self, path: bytes) -> None:
+        """Fetch the record of `path` for the next two methods, which cannot give way to a freeze.
+
+        May fail with `waits.REFUSAL_ERRNO`.
+        """
+        if (path, b"") not in self._directories:
+            await self._waits.wait_for_store(self._get_directory(path, b""))
+
     async def get_status(self, path: bytes) -> HostStatus | None:
         """Return the recorded `lstat` of `path`, or None if it is absent or hidden."""
         entry = await self._find_entry(path)

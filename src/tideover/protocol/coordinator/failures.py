@@ -226,7 +226,8 @@ class Failures:
             timeout, message = self._compute_step_timeout(), None
             if progress.is_awaited and (is_fixed or not progress.is_computing):
                 marker: object = (route.instance_id, instance.phase, instance.cut)
-                seconds = previous.get(marker, -elapsed_seconds) + elapsed_seconds
+                seconds = previous.get(marker, -elapsed_seconds)
+                seconds += 0.0 if is_waiting_for_store else elapsed_seconds
                 self._busy_seconds[marker] = seconds
                 reason = f"the sandbox of group {group} has not answered for {seconds:.0f} s"
                 is_overdue = seconds > OUTSIDE_STEP_TIMEOUTS * timeout

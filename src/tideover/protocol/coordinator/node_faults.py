@@ -1,5 +1,6 @@
 """Replaces nodes that answer, but whose disk, memory or store access holds up the job."""
 
+import math
 from dataclasses import dataclass, field
 
 from tideover.protocol.coordinator.cache_room import CacheRoom
@@ -37,6 +38,7 @@ class NodeFaults:
     _attempt_count: int = 0
     _store_eviction_count: int = 0
     _blocking_since: dict[Member, float] = field(default_factory=dict)
+    _log_idle_at: float = -math.inf  # When no append was last pending.
 
     def export_counts(self) -> FaultCounts:
         """Return the counts in the form that a successor adopts."""
@@ -110,7 +112,12 @@ class NodeFaults:
         members = [
             item for item in self._members.by_node.values() if item.state.is_store_unreachable
         ]
-        if any(item.node_id == environment.leader.node_id for item in members):
+        if self._log.pending is None:
+            self._log_idle_at = environment.now
+        # A new coordinator notices an outage only by its first append.
+        pending_seconds = environment.now - self._log_idle_at
+        is_log_stuck = pending_seconds > environment.parameters.failure_timeout_seconds
+        if is_log_stuck or any(item.node_id == environment.leader.node_id for item in members):
             members = []
         self._blocking_since = {
             member: self._blocking_since.get(member, environment.now)

@@ -1,22 +1,26 @@
-"""Takes threads out of the reads and writes in which they wait for the store, for a freeze.
+"""Takes threads out of the file calls in which they wait for the store, for a freeze.
 
 The file server fails the waiting request. At the thread's next stop, the tracer moves the file's
 position back, and the thread to its system call instruction. The whole call is then made again,
 with the same bytes at the same offsets, so neither the program nor an image sees a partial one.
+A call on a path has no effect before the path is resolved.
 """
 
 import contextlib
+import errno
 import os
 import signal
 import stat
 from collections.abc import Collection
 from typing import NamedTuple
 
-from tideover.filesystem.references import BlockedTransfer, interrupt_transfer
+from tideover.filesystem.references import CallKind, FileCall, interrupt_call
 from tideover.support import procfs
 from tideover.support.libc import Call, call_kernel, read_file_identity
 from tideover.tracing import arch, ptrace
 from tideover.tracing.arch import SYSTEM_CALL_INSTRUCTION
+from tideover.tracing.file_calls import WRITING_CALLS
+from tideover.tracing.file_identities import LISTING_CALLS, STATUS_CALLS
 from tideover.tracing.statuses import StatusQueue
 from tideover.tracing.tracee import Tracee
 from tideover.tracing.transfers import list_buffers
@@ -25,6 +29,10 @@ from tideover.tracing.virtual_cpu import run_to_call_exit
 _READ_CALLS = (Call.READ, Call.READV, Call.PREAD64, Call.PREADV, Call.PREADV2)
 _WRITE_CALLS = (Call.WRITE, Call.WRITEV, Call.PWRITE64, Call.PWRITEV, Call.PWRITEV2)
 _CALLS_WITHOUT_OFFSET = (Call.READ, Call.READV, Call.WRITE, Call.WRITEV)
+_NAME_CALLS = {
+    *WRITING_CALLS, *STATUS_CALLS, *LISTING_CALLS, Call.ACCESS, Call.CHDIR, Call.EXECVE,
+    Call.EXECVEAT, Call.FACCESSAT, Call.FACCESSAT2, Call.READLINK, Call.READLINKAT,
+}  # fmt: skip
 _KCMP_FILE, _RWF_APPEND, _ALL_BITS = 0, 0x10, (1 << 64) - 1
 
 
@@ -70,12 +78,12 @@ def _shares_position(call: _BlockedCall, other: _BlockedCall | None) -> bool:
         return False
 
 
-class BlockedTransfers:
+class CallRestarts:
     """The calls whose requests the file server has failed, until their threads stop."""
 
     def __init__(self, statuses: StatusQueue) -> None:
         self._statuses = statuses
-        self._byte_counts: dict[int, tuple[_BlockedCall, int]] = {}  # By the thread's id.
+        self._calls: dict[int, tuple[_BlockedCall, FileCall]] = {}  # By the thread's id.
 
     def interrupt_calls(self, tracees: Collection[Tracee]) -> bool:
         """Return whether a call is interrupted. `tracees` are all threads that are not held."""
@@ -85,34 +93,43 @@ class BlockedTransfers:
             calls = {tracee.tid: _read_blocked_call(tracee.tid) for tracee in tracees}
             for tracee in tracees:
                 call = calls[tracee.tid]
-                if call is None or not tracee.is_interrupted or tracee.needs_exit_stop:
+                if call is None or not tracee.is_interrupted:
                     continue
                 others = (item for tid, item in calls.items() if tid != tracee.tid)
-                if (transfer := _describe_transfer(call)) is None:
+                if call.number in _NAME_CALLS:
+                    file_call = FileCall(tracee.tid, CallKind.NAMES)
+                elif tracee.needs_exit_stop or (transfer := _describe_transfer(call)) is None:
                     continue
+                else:
+                    file_call = transfer
                 is_shared = call.moves_position and any(
                     _shares_position(call, other) for other in others
                 )
-                if not is_shared and interrupt_transfer(transfer):
-                    self._byte_counts[tracee.tid] = call, transfer.byte_count
+                if not is_shared and interrupt_call(file_call):
+                    self._calls[tracee.tid] = call, file_call
                     has_interrupted = True
         return has_interrupted
 
     def forget_thread(self, tid: int) -> None:
-        self._byte_counts.pop(tid, None)
+        self._calls.pop(tid, None)
 
     def restart_call(self, tracee: Tracee, status: int) -> bool:
         """Call at each stop. Return whether it is consumed, and the thread is to stop again."""
-        if (entry := self._byte_counts.pop(tid := tracee.tid, None)) is None:
+        if (entry := self._calls.pop(tid := tracee.tid, None)) is None:
             return False
-        (call, byte_count), registers = entry, arch.read_registers(tid)
-        is_after_call = status >> 16 == ptrace.Event.STOP or (
-            status >> 8 == ptrace.SYSTEM_CALL_SIGNAL and ptrace.is_system_call_exit(tid)
-        )
-        # If only a readahead has failed, the call has gone on.
-        is_complete = registers.result == byte_count or registers.result in ptrace.RESTART_RESULTS
-        if is_complete or not is_after_call or registers.instruction_pointer != call.return_address:
+        (call, file_call), registers = entry, arch.read_registers(tid)
+        is_exit = status >> 8 == ptrace.SYSTEM_CALL_SIGNAL and ptrace.is_system_call_exit(tid)
+        is_after_call = is_exit or status >> 16 == ptrace.Event.STOP
+        if not is_after_call or registers.instruction_pointer != call.return_address:
             return False
+        if file_call.kind == CallKind.NAMES:
+            if registers.result != -errno.EINTR:
+                return False
+            if is_exit:  # `Tracee.finish_call` puts back the program's own arguments.
+                arch.write_registers(tid, registers._replace(result=-ptrace.ERESTARTNOINTR))
+                return False
+        elif registers.result in (file_call.byte_count, *ptrace.RESTART_RESULTS):
+            return False  # Only a readahead has failed.
         address = call.return_address - len(SYSTEM_CALL_INSTRUCTION)
         if call.moves_position and registers.result > 0:
             arguments = (call.descriptor, -registers.result, os.SEEK_CUR)
@@ -135,7 +152,7 @@ class BlockedTransfers:
             os.kill(tracee.pid, signal.SIGSTOP)
 
 
-def _describe_transfer(call: _BlockedCall) -> BlockedTransfer | None:
+def _describe_transfer(call: _BlockedCall) -> FileCall | None:
     """Return None unless `call` reads or writes a regular file of the file server."""
     if call.number not in _READ_CALLS + _WRITE_CALLS:
         return None
@@ -147,5 +164,7 @@ def _describe_transfer(call: _BlockedCall) -> BlockedTransfer | None:
     device, inode, file_type = identity
     if file_type != stat.S_IFREG or device != read_file_identity(b"/").device:
         return None
-    is_append = call.number == Call.PWRITEV2 and bool(call.arguments[5] & _RWF_APPEND)
-    return BlockedTransfer(call.tid, inode, byte_count, call.number in _WRITE_CALLS, is_append)
+    kind = CallKind.WRITE if call.number in _WRITE_CALLS else CallKind.READ
+    if call.number == Call.PWRITEV2 and call.arguments[5] & _RWF_APPEND:
+        kind = CallKind.APPEND
+    return FileCall(call.tid, kind, inode, byte_count)
