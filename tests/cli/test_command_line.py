@@ -124,10 +124,10 @@ def test_wrapper_script_gets_the_variables_of_mpiexec(job, names):
 
 
 @pytest.mark.usefixtures("kernel_support")
-@pytest.mark.parametrize(("option", "exit_code"), [("-Sn", 0), ("-n", 1)])
+@pytest.mark.parametrize(("option", "exit_code"), [("-Sn 256", 0), ("-n 256", 0), ("-n 8", 1)])
 def test_low_descriptor_limit_works_or_names_its_remedy(job, option, exit_code):
     (job.directory / "model.py").write_text(PROGRAM)
-    launcher = job.start("--spares", 0, "sh", "-c", f"ulimit {option} 256; exec {PYTHON} model.py")
+    launcher = job.start("--spares", 0, "sh", "-c", f"ulimit {option}; exec {PYTHON} model.py")
     assert launcher.wait() == exit_code, launcher.stderr
     assert ("`ulimit -Sn`" in launcher.stderr) == bool(exit_code)
 

@@ -52,7 +52,7 @@ def test_descriptors_and_their_limits_survive_faults(sandbox_job, name):
     assert sorted(job.read_output()) == ["final.0", "final.1"]
 
 
-def test_hard_limit_without_room_for_the_engine_stops_the_job_before_a_commit(job):
+def test_hard_limit_without_room_for_the_engine_stops_the_job_by_name(job):
     setup = """
         MPI_Barrier(MPI_COMM_WORLD);
         CHECK(!setrlimit(RLIMIT_NOFILE, &(struct rlimit){64, 64}));

@@ -18,11 +18,12 @@ from tideover.mpi.hosting.saved_format import SavedProcess, SavedRank
 from tideover.mpi.hosting.saving import restore_engine, save_engine
 from tideover.mpi.hosting.stages import ProcessMemory, Stage
 from tideover.mpi.settings import MpiHost, MpiSettings
-from tideover.support.address_space import get_first_runtime_descriptor
 from tideover.transport.diagnosis import find_mismatch
 from tideover.transport.engine.state import Engine
 from tideover.transport.shared_memory import GroupChannels
 
+# The standard streams, the engine's four, and one being received. Each local rank adds a doorbell.
+_BASE_DESCRIPTOR_COUNT = 8
 # The handlers that change no table, and that another process of the rank may therefore call.
 _QUERY_ROUTINES = frozenset(
     (
@@ -79,11 +80,11 @@ class Rank:
 
     def _check_descriptor_limit(self, pid: int) -> None:
         """The engine can raise the soft limit for its own descriptors, but not the hard one."""
-        required_limit = get_first_runtime_descriptor() + self._settings.local_rank_count
+        required_limit = _BASE_DESCRIPTOR_COUNT + self._settings.local_rank_count
         if (limit := resource.prlimit(pid, resource.RLIMIT_NOFILE)[1]) <= required_limit:
             raise ProgramError(
                 f"rank {self.rank} has lowered its hard limit of open files to {limit}, and the "
-                f"MPI library needs descriptors above {required_limit}. Lower only the soft limit, "
+                f"MPI library needs more than {required_limit}. Lower only the soft limit, "
                 "as with `ulimit -Sn`"
             )
 
