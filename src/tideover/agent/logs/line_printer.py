@@ -67,6 +67,7 @@ class LinePrinter:
     ) -> None:
         self._write = write
         self._is_terminal = is_terminal
+        self._unfinished_rank: int | None = None  # That of the last line, if it has no LF.
         self._recall = functools.partial(recall_lines, store, job_id)
         self._rank_count = rank_count
         self._filters: dict[int, LineFilter] = {}
@@ -101,5 +102,9 @@ class LinePrinter:
 
     def _print_record(self, key: int, record: OutputLines) -> None:
         if lines := self._filters[key].filter(record):
-            is_unfinished = self._is_terminal and not lines[-1].endswith(b"\n")
-            self._write(b"".join(lines) + b"\n" * is_unfinished)
+            if self._unfinished_rank not in (None, record.rank):  # No line mixes two ranks.
+                lines = [b"\n", *lines]
+            if self._is_terminal and not lines[-1].endswith(b"\n"):
+                lines = [*lines, b"\n"]
+            self._unfinished_rank = None if lines[-1].endswith(b"\n") else record.rank
+            self._write(b"".join(lines))
