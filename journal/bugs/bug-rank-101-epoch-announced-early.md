@@ -7,4 +7,5 @@
 - **Fix:** Each of these calls awaits the replies of all targets and unpacks them before it sends anything that tells of the end.
 - **Failed attempt:** Waiting for exactly 0 unconfirmed flushes before the unlock. A shadow's log may deliver the confirmation before the unlock is sent, and the shadow hung.
 - **Cost:** No further round trip for the origin: after a flush of its reads, an unlock does not await its confirmation. The target learns of the end of an epoch with reads one round trip later.
+  With 2 ranks over loopback TCP, in three alternating runs on a loaded machine, a lock, get and unlock of both ranks rose from 45-48 µs to 55-80 µs. A get with a fence took 37-43 µs before, and 25-39 µs after.
 - **Test:** `tests/mpi/test_epoch_ends.py` forces the order for a fence, a complete and an unlock.

@@ -276,6 +276,22 @@ def test_cxx_callback_is_refused(library, tmp_path):
         run_ranks([build_cxx_program(library, tmp_path, statements)], 1)
 
 
+@use_libraries(OPEN_MPI_5)
+def test_cxx_library_of_open_mpi_4_finds_its_imports(library, tmp_path):
+    """The names are the private imports of version 4.1.4 in Debian 12."""
+    names = """attr_create_keyval errcode_intern_lastused errcodes_intern errhandler_create
+        errhandler_invoke mpi_errors_throw_exceptions op_set_cxx_callback registered_datareps"""
+    imports = [f"ompi_{name}" for name in names.split()]
+    (tmp_path / "cxx.c").write_text(
+        f"extern char {'[], '.join(imports)}[]; void *imports[] = {{{', '.join(imports)}}};"
+    )
+    command = ["mpicc", "-shared", "-fPIC", "cxx.c", "-Wl,--no-as-needed", "-lmpi"]
+    run_command(library, [*command, "-o", "libmpi_cxx.so.40"], tmp_path)
+    script = "import ctypes; ctypes.CDLL('libmpi_cxx.so.40').imports"
+    environment = install_client([], tmp_path) | {"LD_LIBRARY_PATH": str(tmp_path)}
+    subprocess.run([sys.executable, "-c", script], env=environment, check=True)
+
+
 def test_absent_cxx_library_is_replaced(tmp_path):
     """A program may link it without using it."""
     script = "import ctypes; ctypes.CDLL('libmpichcxx.so.12').MPI_Init"

@@ -33,6 +33,9 @@ int main(void) {
     CHECK(Cart_sub, grid, (int[]){0}, &result);
     CHECK(Graph_create, world, 1, (int[]){0}, (int[]){0}, 0, &result);
     CHECK(Dist_graph_create_adjacent, world, 0, NULL, MPI_UNWEIGHTED, 0, NULL, MPI_UNWEIGHTED, MPI_INFO_NULL, 0, &result);
+    MPI_Request request;
+    if (!rank) MPI_Comm_idup(world, &result, &request);
+    CHECK(Wait, rank ? (MPI_Comm_idup(world, &result, &request), &request) : &request, MPI_STATUS_IGNORE);
     MPI_File file;
     MPI_File_open(world, "data", MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file);
     CHECK(File_set_info, file, MPI_INFO_NULL);

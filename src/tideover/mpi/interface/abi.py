@@ -179,8 +179,8 @@ class ErrorClass(IntEnum):
 
 class Abi(NamedTuple):
     """Attributes:
-    sonames: The libraries that the client replaces. The first is the C library. MPICH's C++
-        libraries are replaced only if the loader finds none.
+    sonames: The libraries that the client replaces. The first is the C library. A C++ library
+        is replaced only if the loader finds none.
     integers: The integer constants that may differ between the ABIs, without "MPI_".
     """
 

@@ -60,7 +60,7 @@ def _describe_replacement(abi: Abi, soname: str) -> str:
     is_cxx, is_fortran = "cxx" in soname, "fort" in soname or "mpi_use" in soname or "fh" in soname
     alias = f"/{abi.name}-fortran-alias.so" if is_fortran else f"/{abi.name}-alias.so"
     client = f"/{abi.name}.so" if soname == abi.sonames[0] else alias
-    return f'{{"{soname}", "{client}", "{alias}", {is_cxx and abi is MPICH:d}}},\n'
+    return f'{{"{soname}", "{client}", "{alias}", {is_cxx:d}}},\n'
 
 
 def _build_selector(output_directory: Path) -> None:

@@ -53,6 +53,7 @@ def define_procedures(abi: Abi) -> Iterator[str]:
     yield from _define_functions(abi)
     yield from _define_status_functions()
     yield from _define_callbacks()
+    yield from _define_cxx_imports(abi)
     yield from _define_sizeof(abi)
     for kind in HANDLE_KINDS:
         yield from _define_handle_functions(abi, kind)
@@ -89,11 +90,6 @@ def _define_functions(abi: Abi) -> Iterator[str]:
             yield from define_function("uint64_t", symbols, parameters, body)
     body = "if (wrapper_Pcontrol) ((int (*)(int, ...))wrapper_Pcontrol)(*level);" * (abi is MPICH)
     yield from define_function("void", list_fortran_symbols("Pcontrol"), ["int *level"], body)
-    if abi is MPICH:  # Its C++ library imports these, whose names differ between its versions.
-        names = "Keyval_set_proxy", "Op_set_cxx", "Errhandler_set_cxx"
-        symbols = [f"{prefix}_{name}" for prefix in ("MPII", "MPIR") for name in names]
-        body = 'CALL("Refuse_call", C_BINDING, (int64_t)"a C++ routine that registers a callback");'
-        yield from define_function("void", symbols, [], body)
     symbols = [*list_c_symbols("Pcontrol"), *list_f08_symbols("Pcontrol", "f08")]
     symbols += [*_list_all_fortran_symbols("F_sync_reg"), *list_f08_symbols("F_sync_reg", "f08ts")]
     symbols += _list_callback_symbols("conversion_fn_null")
@@ -112,6 +108,23 @@ def _define_functions(abi: Abi) -> Iterator[str]:
     yield from define_function("int", list_c_symbols("Wait_step", "MPIX"), [], body)
     body = 'return tideover_call("Omit_barriers", C_BINDING, NULL, 0);'
     yield from define_function("int", ["MPIX_Omit_barriers"], [], body)
+
+
+def _define_cxx_imports(abi: Abi) -> Iterator[str]:
+    """Define the private symbols that the real C++ library needs to load."""
+    if abi is MPICH:  # The prefix differs between its versions.
+        names = "Keyval_set_proxy", "Op_set_cxx", "Errhandler_set_cxx"
+        symbols = [f"{prefix}_{name}" for prefix in ("MPII", "MPIR") for name in names]
+    elif abi is OPEN_MPI:
+        names = "attr_create_keyval", "errhandler_create", "op_set_cxx_callback"
+        symbols = [f"ompi_{name}" for name in (*names, "errhandler_invoke")]
+        # MPI::Init writes to the first object, which has 1,024 bytes in Open MPI 4.
+        yield """EXPORT int64_t ompi_mpi_errors_throw_exceptions[128], ompi_errcodes_intern[128],
+            ompi_registered_datareps[128], ompi_errcode_intern_lastused;"""
+    else:
+        return
+    body = 'CALL("Refuse_call", C_BINDING, (int64_t)"a C++ routine that registers a callback");'
+    yield from define_function("void", symbols, [], body)
 
 
 def _define_status_functions() -> Iterator[str]:

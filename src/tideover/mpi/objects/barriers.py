@@ -44,8 +44,12 @@ def _find_communicator(context: Context, result: Any) -> int | None:
 
 def create_final_barrier(context: Context, result: Any) -> Invoke | None:
     """`result` is that of the routine's handler, which has succeeded."""
-    handle = _find_communicator(context, result) if context.tables.has_barriers else None
-    if handle is None:
+    if not context.tables.has_barriers:
+        return None
+    if context.call.name in ("Comm_idup", "Comm_idup_with_info"):  # It returns this request.
+        arguments = context.call.arguments
+        return Invoke("Ibarrier", (arguments[0], arguments[-1]), state=encode_state(_IN_BARRIER))
+    if (handle := _find_communicator(context, result)) is None:
         return None
     return Invoke("Barrier", (handle,), state=encode_state(_IN_BARRIER))
 

@@ -146,9 +146,11 @@ def duplicate_communicator(
 @register_handler("Comm_idup", "Comm_idup_with_info")
 def start_duplication(
     context: Context, original: Communicator, info: Info | None = None
-) -> tuple[int, int] | Callback:
+) -> tuple[int, int | None] | Callback:
     result = duplicate_communicator(context, original, info)
-    return result if isinstance(result, Callback) else (result, context.call.create_request())
+    if isinstance(result, Callback):
+        return result
+    return result, None if context.tables.has_barriers else context.call.create_request()
 
 
 @register_handler("Comm_split")
