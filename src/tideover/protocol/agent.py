@@ -31,6 +31,7 @@ class AgentState:
     Attributes:
         link_failures: Failures that have not been sent to the coordinator yet.
         evidence_ids: The stopped instances whose files are being uploaded after the job's failure.
+        peer_deadlines: When the `expiring_notices` of the last directive end.
     """
 
     def __init__(self, node_id: str, parameters: Parameters, output: Output) -> None:
@@ -41,6 +42,7 @@ class AgentState:
         self.link_failures: list[LinkFailure] = []
         self.evidence_ids: set[str] = set()
         self.deadline: float | None = None
+        self.peer_deadlines: dict[str, float] = {}
         self._node_id = node_id
         self._parameters = parameters
         self._output = output
@@ -103,6 +105,7 @@ class AgentState:
     def apply(self, plan: Plan | None, directive: Directive, ballot: Ballot, now: float) -> None:
         """Accept a directive, with the plan that preceded it if there is a new one."""
         self.directive, self._ballot = directive, ballot
+        self.peer_deadlines = {key: now + seconds for key, seconds in directive.expiring_notices}
         self._interrupted_step = max(self._interrupted_step, directive.interrupted_step)
         self._lost_work = max(self._lost_work, directive.lost_work, key=lambda item: item.epoch)
         if self._is_stop_requested or directive.stopped_run_index is not None:

@@ -233,6 +233,8 @@ class Directive(Message, frozen=True):
         failure: The current `Record.run_index` and its decided failure.
         run_index: The current `Record.run_index`; None before the first directive.
         is_publication_paused: An evacuation needs the store's bandwidth, or a copy this link.
+        expiring_notices: Each node whose notice ends within the failure timeout, with the whole
+            seconds that are left, so that the next coordinator does not wait for it.
     """
 
     instances: tuple[InstanceOrder, ...] = ()
@@ -259,6 +261,7 @@ class Directive(Message, frozen=True):
     run_index: int | None = None
     is_publication_paused: bool = False
     lost_work: LostWork = LostWork()
+    expiring_notices: tuple[tuple[str, int], ...] = ()
 
 
 class Failure(Value, frozen=True):

@@ -194,6 +194,7 @@ class Node:
             and base.index + 1 == tail.index,
             output=self._output,
             now=now,
+            peer_deadlines=self.agent.peer_deadlines,
         )
 
     def _maintain_connection(self, now: float) -> None:

@@ -6,6 +6,9 @@ from tideover.protocol.messages import Measurements
 # this share of the notice.
 LATENCY_MARGIN = 1
 NOTICE_MARGIN = 0.1
+# In a burst it leaves this many measured replications, but for them at most this share.
+BURST_REPLICATION_FACTOR = 2
+MAX_BURST_SHARE = 0.75
 # Bounds the pause during a long notice, which may yet be withdrawn.
 MAX_STORE_MARGIN_SECONDS = 300.0
 # A cut that cannot wait for long gives the ranks at most this time to reach a step boundary.
@@ -93,6 +96,14 @@ def compute_safety_margin(
         first_copy_rounds * slowest_latency_seconds,
     )
     return copy_seconds + NOTICE_MARGIN * notice_seconds
+
+
+def compute_burst_margin(replication_seconds: float, notice_seconds: float) -> float:
+    """Return the least safety margin while several nodes with ranks have notices.
+
+    A hold's commit waits for its slowest copy, which a node's best rate does not predict.
+    """
+    return min(BURST_REPLICATION_FACTOR * replication_seconds, MAX_BURST_SHARE * notice_seconds)
 
 
 def compute_store_margin(notice_seconds: float, max_loss_seconds: float) -> float:

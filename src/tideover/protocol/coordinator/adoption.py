@@ -1,5 +1,7 @@
 """A new coordinator's wait for the nodes that run ranks."""
 
+import math
+
 from tideover.protocol import history
 from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.coordinator.membership import Members
@@ -14,6 +16,7 @@ class Adoption:
     Args:
         hosts: The nodes that ran ranks, or none if they are unknown.
         failed_leader: The previous coordinator, if it has stopped answering.
+        deadlines: The ends of the notices that were about to expire, by node id.
         is_delegated: The previous coordinator has redirected the hosts, so probes can wait.
         may_have_ranks: An earlier coordinator of this run may have started ranks.
     """
@@ -26,6 +29,7 @@ class Adoption:
         hosts: tuple[Source, ...],
         failed_leader: Leader | None,
         *,
+        deadlines: dict[str, float],
         is_delegated: bool,
         may_have_ranks: bool,
     ) -> None:
@@ -37,6 +41,7 @@ class Adoption:
         self._probes = probes
         self._are_hosts_known = bool(hosts)
         self._failed_leader = failed_leader
+        self._deadlines = deadlines
         self._may_have_ranks = may_have_ranks
         probe_delay_seconds = environment.parameters.heartbeat_seconds if is_delegated else 0.0
         self._probe_time = environment.now + probe_delay_seconds
@@ -72,10 +77,19 @@ class Adoption:
 
     def _probe_absent_hosts(self) -> bool:
         members = self._members.by_node
-        absent = [host for host in self.expected_hosts.values() if host.node_id not in members]
+        absent = [
+            host
+            for host in self.expected_hosts.values()
+            if host.node_id not in members and not self._is_reclaimed(host.node_id)
+        ]
         for host in absent if self._environment.now >= self._probe_time else ():
             self._probes.start_probe(host)
         return not absent
+
+    def _is_reclaimed(self, node_id: str) -> bool:
+        """No copy is ordered during the wait, and other notices may be running out."""
+        time = max(self._deadlines.get(node_id, math.inf), self.started_at)
+        return self._environment.now > time + self._environment.parameters.reconnection_seconds
 
     def _are_all_groups_reported(self) -> bool:
         members, parameters = self._members.by_node, self._environment.parameters

@@ -37,6 +37,7 @@ class Attempt:
     is_captured: bool = False
     is_saved: bool = False
     captured_at: float | None = None
+    saved_at: float | None = None
 
     @property
     def is_output(self) -> bool:
@@ -266,10 +267,15 @@ class Checkpoints:
 
     def commit_if_saved(self) -> None:
         """Append the record of a saved attempt as soon as the log is free."""
-        attempt = self.attempt
+        attempt, now = self.attempt, self._environment.now
+        self._costs.note_attempt_wait(0.0)
         if attempt is None:
             return
         attempt.is_saved = self._is_saved(attempt)
+        if attempt.is_saved:
+            attempt.saved_at = attempt.saved_at or now
+        elif attempt.captured_at is not None:
+            self._costs.note_attempt_wait(now - attempt.captured_at)
         label, newest = attempt.cut.label, self._log.tail.newest_commit
         if not attempt.is_saved or self._log.pending or label is None:
             return
@@ -301,6 +307,8 @@ class Checkpoints:
         else:
             if commit.level == "store" and attempt.captured_at is not None:
                 self._log.note_upload(self._environment.now - attempt.captured_at)
+            if commit.level == "memory" and attempt.saved_at and attempt.captured_at is not None:
+                self._costs.note_replication(attempt.saved_at - attempt.captured_at)
             cut_time = attempt.started_at if attempt.captured_at is None else attempt.captured_at
             self._cut_times.append((attempt.checkpoint_id, cut_time))
             self._environment.output.append(history.PhaseStarted(phase="commit"))

@@ -88,6 +88,7 @@ class Coordinator:
         are_holders_gone: bool,
         output: Output,
         now: float,
+        peer_deadlines: dict[str, float] | None = None,
     ) -> None:
         self.leader = leader
         self.has_resigned = False
@@ -114,6 +115,7 @@ class Coordinator:
             environment, members, probes,
             delegation.hosts if delegation else host_nodes,
             None if are_holders_gone else failed_leader,
+            deadlines=peer_deadlines or {},
             is_delegated=delegation is not None,
             may_have_ranks=tail.index > 1 and not are_holders_gone and delegation is None,
         )  # fmt: skip
@@ -521,6 +523,7 @@ class Coordinator:
         if member.has_exited:
             self._departures.note_exit(member)
         if self._is_supervising():
+            self._departures.note_loss(member)
             self._recovery.remove_node(member, reason)
 
     def _is_supervising(self) -> bool:

@@ -2,6 +2,7 @@
 
 import math
 import statistics
+from collections import deque
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -11,6 +12,7 @@ from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.messages import Measurements
 from tideover.protocol.parameters import Parameters
 from tideover.protocol.takeover_policy import (
+    compute_burst_margin,
     compute_commit_latency,
     compute_safety_margin,
     compute_store_margin,
@@ -35,6 +37,7 @@ class Costs:
         copy_seconds: The time until the safe nodes have received those bundles.
         lacks_copy_targets: No node is safe, or too few to receive those bundles within the notice.
         late_standby_ids: The nodes whose load has outlasted a switch, during the current notices.
+        early_end_seconds: The longest time by which a node with ranks has preceded its deadline.
     """
 
     _parameters: Parameters
@@ -47,7 +50,13 @@ class Costs:
     copy_seconds: float = 0.0
     lacks_copy_targets: bool = False
     late_standby_ids: set[str] = field(default_factory=set)
+    early_end_seconds: float = 0.0
     _has_full_cache: bool = False  # One has refused a bundle during the current notices.
+    _commit_copy_count: int = 0  # The most first copies that a commit has needed meanwhile.
+    # The times from the last checkpoints' captures until they had all their copies.
+    _replication_times: deque[float] = field(default_factory=lambda: deque(maxlen=3))
+    _attempt_seconds: float = 0.0  # Likewise for the attempt, so far.
+    _notice_count: int = 0
     _round_trip_seconds: float = 0.0
     _median_transfer_seconds: float = 0.0
     _target_transfer_seconds: float = 0.0
@@ -73,6 +82,23 @@ class Costs:
     def load_timeout_seconds(self) -> float:
         """The time after which a standby's fetch and load, behind another copy, count as stuck."""
         return 2 * self.transfer_timeout_seconds + self._parameters.failure_timeout_seconds
+
+    @property
+    def replication_seconds(self) -> float:
+        """The longest time that a recent checkpoint has waited for its slowest copy."""
+        return max(self._replication_times, default=0.0)
+
+    def note_replication(self, seconds: float) -> None:
+        """A checkpoint has had all its copies `seconds` after its capture."""
+        self._replication_times.append(seconds)
+
+    def note_attempt_wait(self, seconds: float) -> None:
+        """The attempt lacks copies `seconds` after its capture; 0 if there is no such attempt."""
+        self._attempt_seconds = seconds
+
+    def note_early_end(self, seconds: float) -> None:
+        """A warned node has been lost with its ranks, `seconds` before its deadline."""
+        self.early_end_seconds = max(self.early_end_seconds, seconds)
 
     def note_round_trip(self, seconds: float) -> None:
         """All groups have answered an order after `seconds`. Over a heartbeat is a node's stall."""
@@ -100,17 +126,32 @@ class Costs:
         notice_seconds = min(
             filter(None, (item.state.notice_seconds for item in members)), default=math.inf
         )
+        self._notice_count = sum(
+            bool(item.state.notice_seconds and item.instances) for item in members
+        )
         if len(safe_members) == len(members):
             self.late_standby_ids.clear()
         self._has_full_cache = notice_seconds < math.inf and (
             self._has_full_cache or any(member.state.refusals for member in safe_members)
         )
         # The copies of the newest commit precede those of the hold.
-        copy_seconds = 2 * self.first_copy_rounds * self._target_transfer_seconds
+        self._count_commit_copies(has_departures=len(safe_members) < len(members))
+        commit_rounds = math.ceil(self._commit_copy_count / self.target_count)
+        round_count = self.first_copy_rounds + max(1, min(commit_rounds, self.first_copy_rounds))
+        copy_seconds = round_count * self._target_transfer_seconds
         self.copy_seconds = copy_seconds if targets else math.inf
         self.lacks_copy_targets = not targets or (
             self.first_copy_rounds > 1 and copy_seconds > notice_seconds
         )
+
+    def _count_commit_copies(self, *, has_departures: bool) -> None:
+        newest = (self._log.pending or self._log.tail).newest_commit
+        if newest is None or not has_departures:
+            self._commit_copy_count = 0
+            return
+        keys = ((newest.checkpoint_id, group) for group in range(len(newest.digests)))
+        count = sum(not any(item.is_safe for item in self._members.get_copies(key)) for key in keys)
+        self._commit_copy_count = max(self._commit_copy_count, count)
 
     def is_slow(self, member: Member) -> bool:
         """Return whether the member's link is too slow for the copies of a departing node."""
@@ -160,6 +201,9 @@ class Costs:
         elif self._has_full_cache:
             # A refusal is reported after one retry, and then starts an upload.
             latency_seconds += self._parameters.heartbeat_seconds + self._log.upload_seconds
+        if self._notice_count > 1:
+            seconds = max(self.replication_seconds, self._attempt_seconds)
+            min_seconds = max(min_seconds, compute_burst_margin(seconds, notice_seconds))
         margin_seconds = compute_safety_margin(
             latency_seconds,
             self.first_copy_rounds,

@@ -9,6 +9,7 @@ from tideover.protocol.coordinator.costs import Costs
 from tideover.protocol.coordinator.cut_progress import CutProgress
 from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.coordinator.evacuation import Evacuation
+from tideover.protocol.coordinator.first_copies import TRANSFER_MARGIN
 from tideover.protocol.coordinator.flush import Flush
 from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.loss_bound import LossBound
@@ -147,7 +148,8 @@ class CutSchedule:
             copy_seconds = costs.first_copy_rounds * costs.compute_first_copy_latency(owner)
             if now + copy_seconds < owner.deadline:
                 return False
-        is_overdue = now - attempt.started_at > costs.transfer_timeout_seconds
+        timeout = max(costs.transfer_timeout_seconds, TRANSFER_MARGIN * costs.replication_seconds)
+        is_overdue = now - attempt.started_at > timeout
         return not (is_overdue and self._takeovers.list_ready_groups())
 
     def _can_copy_hold(self) -> bool:
@@ -164,17 +166,21 @@ class CutSchedule:
             return True
         have_returned = all(item and (item.has_returned or item.has_exited) for item in instances)
         is_returning = have_returned and not self._log.may_return()
+        is_optional_due = self._needs_early_checkpoint() or (
+            not is_returning and self._is_periodic_cut_due(newest)
+        )
         return (
-            (
-                not self._is_saving_return(newest)
-                if is_returning
-                else self._is_periodic_cut_due(newest)
-            )
+            (is_returning and not self._is_saving_return(newest))
+            or (is_optional_due and not self._is_hold_near())
             or self._loss_bound.needs_cut
-            or self._needs_early_checkpoint()
             or self._takeovers.is_base_due()
             or self._save_requests.needs_checkpoint()
         )
+
+    def _is_hold_near(self) -> bool:
+        """Return whether a burst's hold would replace a checkpoint before that has its copies."""
+        owners, seconds = self._takeovers.list_warned_owners(), self._costs.replication_seconds
+        return len(owners) > 1 and any(owner.slack_seconds < seconds for _, owner in owners)
 
     def _is_saving_return(self, newest: Commit) -> bool:
         """A commit that has lost a bundle cannot reach the store, so the cut is repeated."""

@@ -1,5 +1,6 @@
 """Decides which members leave the job, and how much time each has left."""
 
+import math
 from dataclasses import dataclass, field, replace
 
 from tideover.protocol.coordinator.costs import Costs
@@ -53,6 +54,22 @@ class Departures:
         """Return the evicted members."""
         members = self._members.by_node
         return [members[node_id] for node_id in sorted(self.quarantined_ids) if node_id in members]
+
+    def list_expiring_notices(self) -> tuple[tuple[str, int], ...]:
+        """Return the `expiring_notices` of the directives."""
+        now, timeout = self._environment.now, self._environment.parameters.failure_timeout_seconds
+        return tuple(
+            (member.node_id, max(0, math.ceil(member.deadline - now)))
+            for member in self._members.by_node.values()
+            if member.state.notice_seconds and member.deadline < now + timeout
+        )
+
+    def note_loss(self, member: Member) -> None:
+        """The member is lost. If its notice has ended early, later ones may do so too."""
+        departure, routes = member.departure, self._map.plan.routes
+        is_early = departure is not None and departure.kind == "notice" and not departure.is_urgent
+        if is_early and any(route and route.node_id == member.node_id for route in routes):
+            self._costs.note_early_end(member.deadline - member.heard_at)
 
     def note_exit(self, member: Member) -> None:
         """The member's agent has exited. Its id is never reused."""

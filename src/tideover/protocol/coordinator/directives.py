@@ -70,6 +70,7 @@ class Directives:
             may_return=self._log.may_return(),
             interrupted_step=self._recovery.lost_work.interrupted_step,
             lost_work=self._recovery.lost_work.state,
+            expiring_notices=self._departures.list_expiring_notices(),
             stopped_run_index=tail.run_index if self._termination.is_stop_requested else None,
             log_position=None if tail.output else LogPosition(tail.index, tail.ballot),
             quarantined_ids=tuple(sorted(self._departures.quarantined_ids)),

@@ -23,6 +23,8 @@ from tideover.protocol.messages import FirstCopy
 TRANSFER_MARGIN = 1.25
 # After this multiple a copy is stuck on one of its links, and no longer keeps others off them.
 OVERDUE_FACTOR = 3
+# After this one it is repeated from another holder whose link is idle.
+LATE_FACTOR = 1.5
 # A commit's and a hold's copies take this many times as long as one on a link of three transfers.
 SHARING_FACTOR = 6
 
@@ -59,6 +61,7 @@ class FirstCopies:
 
     Attributes:
         copies: The copies that run. The other requests wait.
+        stuck_copies: Overdue ones that go on beside a second copy to another node.
     """
 
     _environment: Environment
@@ -68,6 +71,7 @@ class FirstCopies:
     _takeovers: Takeovers
     requests: dict[BundleKey, Request] = field(default_factory=dict)
     copies: dict[BundleKey, FirstCopy] = field(default_factory=dict)
+    stuck_copies: dict[BundleKey, FirstCopy] = field(default_factory=dict)
     _started_at: dict[FirstCopy, float] = field(default_factory=dict)
     _priorities: dict[BundleKey, Priority] = field(default_factory=dict)
     # The copy that has a node's link, by node id. A departing node sends, and a safe one receives.
@@ -113,6 +117,7 @@ class FirstCopies:
             request = self.requests.get(key)
             if request and copy.source_id not in blocked_ids and self._may_continue(copy, request):
                 self._add_copy(copy)
+        self._update_stuck_copies(blocked_ids)
         for request in sorted(self.requests.values(), key=self._get_order):
             if request.key not in self.copies:
                 self._start_copy(request, safe_members, blocked_ids)
@@ -144,6 +149,12 @@ class FirstCopies:
         seconds = round_count * self._costs.compute_first_copy_seconds(source)
         return self._started_at[copy] + seconds < source.deadline
 
+    def list_base_holders(self, group: int) -> list[Member]:
+        """Return the safe nodes that have the group's bundle of the newest commit."""
+        newest = self._log.tail.newest_commit
+        holders = self._members.list_holders((newest.checkpoint_id, group), None) if newest else []
+        return [member for member in holders if member.is_safe]
+
     def is_link_used(self, node_id: str) -> bool:
         """Return whether the node sends or receives a first copy that is not overdue."""
         return node_id in self._link_users
@@ -165,6 +176,34 @@ class FirstCopies:
         )
         self._refused_keys = {item.key for member in members for item in member.state.refusals}
         self._fallback_targets = {}
+
+    def _update_stuck_copies(self, blocked_ids: Container[str]) -> None:
+        """Either end may be the slow one, so a commit's late copy is repeated, and not cancelled.
+
+        An attempt's bundle has one source, whose link a second copy would only share.
+        """
+        self.stuck_copies = {
+            key: copy
+            for key, copy in self.stuck_copies.items()
+            if key in self.requests
+            and copy.source_id not in blocked_ids
+            and self._may_continue(copy, self.requests[key])
+        }
+        for copy in self.stuck_copies.values():
+            self._idle_targets.pop(copy.target_id, None)
+        for key, copy in list(self.copies.items()) if self._idle_targets else ():
+            request = self.requests[key]
+            is_commit = self._priorities[key] in (Priority.DUE_COMMIT, Priority.COMMIT)
+            if key in self.stuck_copies or request.is_load or not is_commit:
+                continue
+            has_idle_source = any(
+                member.node_id != copy.source_id and not self.is_link_used(member.node_id)
+                for member in request.holders
+            )
+            if self._is_overdue(copy, LATE_FACTOR if has_idle_source else OVERDUE_FACTOR):
+                self.stuck_copies[key] = self.copies.pop(key)
+                if self._link_users.get(copy.source_id) == copy:
+                    del self._link_users[copy.source_id], self._link_users[copy.target_id]
 
     def _get_priority(self, request: Request) -> Priority:
         checkpoint_id = request.key[0]
@@ -223,12 +262,15 @@ class FirstCopies:
         target = self._members.by_node.get(copy.target_id)
         if target is not None and target.state.refusals:
             return
+        if not self._is_overdue(copy):
+            self._link_users[copy.source_id] = self._link_users[copy.target_id] = copy
+
+    def _is_overdue(self, copy: FirstCopy, factor: float = OVERDUE_FACTOR) -> bool:
         timeout = max(
-            OVERDUE_FACTOR * self._estimate_seconds(self._members.by_node[copy.source_id]),
+            factor * self._estimate_seconds(self._members.by_node[copy.source_id]),
             self._environment.parameters.failure_timeout_seconds,
         )
-        if self._get_elapsed_seconds(copy) < timeout:
-            self._link_users[copy.source_id] = self._link_users[copy.target_id] = copy
+        return self._get_elapsed_seconds(copy) >= timeout
 
     def _get_elapsed_seconds(self, copy: FirstCopy) -> float:
         return self._environment.now - self._started_at.get(copy, self._environment.now)
@@ -242,8 +284,10 @@ class FirstCopies:
             if member.node_id not in blocked_ids and self._may_take_link(request, member.node_id)
         ]
         target_id = self._choose_target(request, safe_members) if sources else None
-        if target_id is None:
+        stuck = self.stuck_copies.get(request.key)
+        if target_id is None or (stuck and stuck.target_id == target_id):
             return
+        sources.sort(key=lambda node_id: stuck is not None and stuck.source_id == node_id)
         ends = (min(sources, key=self.is_link_used), target_id)
         for node_id in ends:
             if copy := self._link_users.get(node_id):
@@ -283,6 +327,7 @@ class FirstCopies:
             takeover = self._takeovers.by_group.get(request.key[1])
             node_ids = [*request.target_ids, next(iter(self._idle_targets))]
             node_ids += [takeover.target.node_id] if takeover else []
+            node_ids += [member.node_id for member in self.list_base_holders(request.key[1])]
             idle_ids = [node_id for node_id in node_ids if node_id in self._idle_targets]
             node_id = self._sort_targets(request, idle_ids)[0]
         else:
@@ -335,11 +380,17 @@ class FirstCopies:
         return sorted(self._sort_targets(request, best_ids), key=get_loss)
 
     def _sort_targets(self, request: Request, node_ids: list[str]) -> list[str]:
-        """A standby's link is for its own group's hold, which it would otherwise have to load."""
+        """A standby's link is for its own group, whose hold it would otherwise have to load.
+
+        A node that has the group's commit needs only the changed pages of the hold.
+        """
         is_attempt = self._priorities[request.key] in (Priority.URGENT_ATTEMPT, Priority.ATTEMPT)
-        own_group = request.key[1] if is_attempt else -1
-        groups = self._standby_groups
-        return sorted(node_ids, key=lambda item: (groups.get(item) != own_group, item in groups))
+        groups, group = self._standby_groups, request.key[1]
+        base_ids = {member.node_id for member in self.list_base_holders(group) if is_attempt}
+        return sorted(
+            node_ids,
+            key=lambda item: (groups.get(item) != group, item in groups, item not in base_ids),
+        )
 
     def _may_take_link(self, request: Request, node_id: str) -> bool:
         """A flush's copy always yields. An attempt's yields to a commit that cannot wait for it."""

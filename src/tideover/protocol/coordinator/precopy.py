@@ -85,7 +85,10 @@ class Precopy:
     def has_time(self, takeover: Takeover, owner: Member) -> bool:
         """Return whether the switch can be delayed, and still end before the last safe moment."""
         seconds = max(self.estimate_switch_seconds(takeover, owner), self._shared_switch_seconds)
-        return owner.slack_seconds > PRECOPY_SLACK_FACTOR * seconds
+        slack_seconds = owner.slack_seconds
+        if owner.state.notice_seconds:
+            slack_seconds -= self._costs.early_end_seconds
+        return slack_seconds > PRECOPY_SLACK_FACTOR * seconds
 
     def select_joining_moves(
         self, moves: Sequence[tuple[Takeover, Member]]

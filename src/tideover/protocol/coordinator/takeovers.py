@@ -336,6 +336,8 @@ class Takeovers:
         environment, moves = self._environment, self._list_ready_moves()
         if not (moves and all(_has_notice(owner) for _, owner in moves)):
             return False
+        if self._costs.early_end_seconds:  # The last safe moment has proved to be unsafe.
+            return False
         seconds_per_notice = intervals.estimate_seconds_per_notice(
             environment.parameters, environment.now - environment.started_at, self._notice_count
         )

@@ -124,7 +124,7 @@ class Transfers:
         self._order_repairs(uploader_ids)
         if first_copies.copies or uploader_ids:
             self._withdraw_busy_sources(uploader_ids)
-        for key, copy in first_copies.copies.items():
+        for key, copy in (*first_copies.stuck_copies.items(), *first_copies.copies.items()):
             request = first_copies.requests[key]
             holders = sorted(request.holders, key=lambda item: item.node_id != copy.source_id)
             order = self._create_order(key, request.digest, holders)
@@ -410,8 +410,12 @@ class Transfers:
         if len(targets) < count:
             partners = self._get_partners()
             if not targets:
-                targets.append(list(partners)[group % len(partners)])
-            candidates = partners.get(targets[0]) or self._list_other_nodes(targets[0], group)
+                base_ids = [item.node_id for item in self._first_copies.list_base_holders(group)]
+                targets.append(base_ids[0] if base_ids else list(partners)[group % len(partners)])
+            if self._repairs.is_burst and not (route and route.node_id == targets[0]):
+                candidates = self._list_least_loaded(targets[0], key)
+            else:
+                candidates = partners.get(targets[0]) or self._list_other_nodes(targets[0], group)
             targets += [node_id for node_id in candidates if node_id not in targets]
         return self._replace_full_targets(key, targets[:count])
 
@@ -423,6 +427,32 @@ class Transfers:
         others = self._list_other_nodes((kept or targets)[0], key[1])
         others.sort(key=lambda node_id: (self._lacks_room(node_id, key), self._is_full(node_id)))
         return list(dict.fromkeys(kept + others))[: len(targets)]
+
+    def _list_least_loaded(self, node_id: str, key: BundleKey) -> list[str]:
+        """Return the further holders for a bundle whose group has no safe node, best first.
+
+        On the holder's partner such bundles would collect, until two notices exceed the two links.
+        """
+        members = self._members.by_node
+        groups: dict[str, set[int]] = defaultdict(set)
+        for member in self._redundancy.safe_members:
+            groups[member.node_id].update(group for (_, group), _ in member.state.bundles)
+        for (_, group), node_ids in (*self._previous_targets.items(), *self._targets.items()):
+            for target_id in node_ids:
+                groups[target_id].add(group)
+        domain, other_groups = members[node_id].node.failure_domain, groups[node_id] - {key[1]}
+
+        def get_rating(other_id: str) -> tuple[tuple[bool, bool], bool, int, bool, int]:
+            member = members[other_id]
+            return (
+                get_partner_order(domain, member.node.failure_domain),
+                self._costs.is_slow(member),
+                len(groups[other_id] & other_groups),
+                key[1] not in groups[other_id],
+                len(groups[other_id]),
+            )
+
+        return sorted(self._list_other_nodes(node_id, key[1]), key=get_rating)
 
     def _list_other_nodes(self, node_id: str, group: int) -> list[str]:
         """Return the partners for a holder outside the placement, best first."""
