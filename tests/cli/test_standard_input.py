@@ -78,3 +78,20 @@ def test_input_beyond_the_limit_stops_the_job(job):
     assert launcher.wait() == 1
     assert "< FILE" in launcher.stderr
     assert launcher.stdout == ""
+
+
+def test_spare_with_another_input_is_refused_and_the_job_goes_on(job):
+    (job.directory / "model.py").write_text(PROGRAM)
+
+    def start_agent(source):
+        prefix = ("bash", "-c", f'exec "$@" < <({source})', "bash")
+        options = ("--nodes", 1, "--node-id", f"node-{len(job.commands)}")
+        return job.start_agent(*options, "model.py", prefix=prefix)
+
+    agent = start_agent("seq 100000")
+    job.wait_until(lambda: job.gates.arrivals, "the first gate")
+    spare = start_agent("echo other")
+
+    assert spare.wait() == 1
+    assert "the standard input differs" in spare.stderr
+    job.assert_output(agent, {"copy_0": DATA})

@@ -184,6 +184,7 @@ class Job:
             submit=self.events.append,
             record=self.entries.append,
             save_events=None,
+            wait_for_lines=None,
             outbound=TokenBucket(None),
             inbound=TokenBucket(None),
         )

@@ -113,6 +113,7 @@ class Agent:
             submit=self._submit,
             record=self._record,
             save_events=lambda: self._reporter.save_events(context),
+            wait_for_lines=lambda: self._reporter.wait_for_lines(),
             outbound=TokenBucket(settings.link_bytes_per_second),
             inbound=TokenBucket(settings.link_bytes_per_second),
         )
@@ -242,8 +243,6 @@ class Agent:
         self._is_poll_scheduled = False
         if self._outcome.done():
             return
-        # No rollback prints the lines before a reported capture again.
-        self._reporter.flush_lines()
         output = self._node.poll(now := time.monotonic())
         self._idleness.note_output(output, now)
         self._ticker.set_idle(self._idleness.is_idle(now))

@@ -36,6 +36,7 @@ class NodeContext:
         submit: Passes an event to the state machines.
         record: Adds an entry to the event log.
         save_events: Returns when the entries so far would outlast the loss of this node.
+        wait_for_lines: Likewise for the ranks' lines, if a launcher prints them.
         outbound: The cap on the node's link for bytes sent; `inbound` for bytes received.
         received_bytes: About how many bytes of pieces have arrived from peers.
         store_rejection: Why the store refuses this node's requests, until one of them succeeds.
@@ -52,6 +53,7 @@ class NodeContext:
     submit: Callable[[events.Event], None]
     record: Callable[[history.Entry], None]
     save_events: Callable[[], Awaitable[None]]
+    wait_for_lines: Callable[[], Awaitable[None]]
     outbound: TokenBucket
     inbound: TokenBucket
     received_bytes: int = field(default=0, init=False)

@@ -14,7 +14,7 @@ import msgspec
 from tideover.agent.context import NodeContext
 from tideover.agent.files.store_requests import PollDelay
 from tideover.agent.settings import NodeSettings
-from tideover.errors import ProgramError, StoreError
+from tideover.errors import ConfigurationError, StoreError
 from tideover.filesystem.content.stored_records import (
     get_record_prefix,
     read_or_create_record,
@@ -38,7 +38,7 @@ async def store_stdin(store: Store, job: JobDescription, settings: NodeSettings)
     """Read this process's standard input to its end, and make it the job's unless that has one.
 
     Raises:
-        ProgramError: The job has another input.
+        ConfigurationError: The job has another input. That ends only this node.
     """
     own = await run_in_thread(_read_stdin) if settings.program.stdin_path is None else PipedInput()
     stored = PipedInput()
@@ -50,7 +50,7 @@ async def store_stdin(store: Store, job: JobDescription, settings: NodeSettings)
         except StoreError:
             await asyncio.sleep(settings.parameters.heartbeat_seconds)
     if own.data and own != stored:
-        raise ProgramError(
+        raise ConfigurationError(
             "the standard input differs from that of the job's first start. Resume the job with "
             "that input or with `< /dev/null`, or start again with --fresh"
         )

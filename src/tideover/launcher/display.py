@@ -47,7 +47,7 @@ class Display(Observer):
             TextColumn("{task.description}", markup=False),
             console=self._console,
             transient=True,
-            auto_refresh=False,
+            refresh_per_second=4,  # In its own thread, since a terminal can block or fail.
             redirect_stdout=False,
             redirect_stderr=False,
         )
@@ -95,7 +95,6 @@ class Display(Observer):
                 description=self._describe_status(status),
                 completed=status.step,
                 total=status.step_count,
-                refresh=True,
             )
         elif time.monotonic() - self._progress_line_time >= PROGRESS_LINE_SECONDS:
             self._progress_line_time = time.monotonic()

@@ -21,6 +21,7 @@ from tideover.agent.logs.descriptions import describe_entry
 from tideover.agent.logs.line_printer import LinePrinter
 from tideover.agent.logs.line_writer import LineWriter, describe_output_error, write_all
 from tideover.agent.logs.log_recorder import LogRecorder
+from tideover.agent.logs.send_queue import SendQueue
 from tideover.connections.framing import encode_frame, receive_frame_blocking
 from tideover.errors import StoreError
 from tideover.protocol.history import (
@@ -67,8 +68,8 @@ class Reporter(Protocol):
     def print_lines(self, lines: messages.LinesPrinted) -> None:
         """Pass on a rank's lines."""
 
-    def flush_lines(self) -> None:
-        """Return when the lines so far have left this node."""
+    async def wait_for_lines(self) -> None:
+        """Return when the lines so far have left this node. No rollback prints them again."""
 
     def print_error_text(self, text: messages.ErrorTextPrinted) -> None:
         """Pass on a rank's standard error."""
@@ -94,6 +95,7 @@ class SupervisedReporter:
     ) -> None:
         connection.setblocking(True)
         self._connection = connection
+        self._queue = SendQueue(connection, self._kill_node)
         self._handle_request = handle_request
         self.logs: LogRecorder | None = None
         self._breakpoints: tuple[Phase, ...] = ()
@@ -104,6 +106,7 @@ class SupervisedReporter:
         self._send(messages.EntryRecorded(entry))
         if isinstance(entry, PhaseStarted) and self.has_breakpoint(entry):
             self._send(messages.BreakpointReached(entry.phase))
+            self._queue.flush()
             while not isinstance(self._receive(), messages.Continue):
                 pass
 
@@ -123,6 +126,10 @@ class SupervisedReporter:
             batch, self._lines, self._line_bytes = messages.LinesBatch(self._lines), [], 0
             self._send(batch)
 
+    async def wait_for_lines(self) -> None:
+        self.flush_lines()
+        await self._queue.wait_until_sent()
+
     def print_error_text(self, text: messages.ErrorTextPrinted) -> None:
         self._send(text)
 
@@ -134,9 +141,10 @@ class SupervisedReporter:
         self._connection.setblocking(True)  # uvloop makes a polled descriptor non-blocking.
 
     async def save_events(self, context: NodeContext) -> None:
-        pass  # The launcher has them.
+        await self._queue.wait_until_sent()
 
     async def flush(self) -> None:
+        self._queue.stop_queuing()
         self.flush_lines()
 
     def _receive_available(self) -> None:
@@ -160,10 +168,7 @@ class SupervisedReporter:
 
     def _send(self, message: messages.ToSupervisor) -> None:
         self.flush_lines()
-        try:
-            self._connection.sendall(encode_frame(message))
-        except ConnectionError:
-            self._kill_node()
+        self._queue.send(encode_frame(message))
 
     def _kill_node(self) -> None:
         """The launcher is gone. It made this process the leader of the node's process group."""
@@ -205,7 +210,7 @@ class StandaloneReporter:
         self._printer.add_lines(lines)
         self._logs.add_lines(lines)
 
-    def flush_lines(self) -> None:
+    async def wait_for_lines(self) -> None:
         pass
 
     def print_error_text(self, text: messages.ErrorTextPrinted) -> None:

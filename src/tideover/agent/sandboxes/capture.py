@@ -49,6 +49,7 @@ class Capture:
         task = asyncio.create_task(self._write_pieces())
         try:
             await asyncio.shield(task)
+            await self._context.wait_for_lines()
         except BaseException:
             with contextlib.suppress(Exception):
                 await task

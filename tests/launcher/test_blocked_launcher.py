@@ -1,0 +1,68 @@
+"""The nodes keep running while their launcher or its terminal takes nothing."""
+
+import contextlib
+import os
+import pty
+import signal
+import subprocess
+import termios
+
+import pytest
+
+from tests.harness.commands import TIDEOVER, TIMEOUT_SECONDS, wait_until
+from tideover.store.commit_log import CommitLog
+
+pytestmark = pytest.mark.usefixtures("kernel_support")
+
+# Between its gates, each rank prints several times what the socket to the launcher holds.
+PROGRAM = """
+from gate import pass_gate
+from mpi4py import MPI
+
+for part in range(2):
+    pass_gate(MPI.COMM_WORLD)
+    for index in range(2000):
+        print(MPI.COMM_WORLD.rank, part, index, "x" * 1000, flush=True)
+"""
+OPTIONS = ("--nodes", "2", "--failure-timeout", "30s", "model.py")
+
+
+def test_suspended_launcher_blocks_no_agent(job):
+    (job.directory / "model.py").write_text(PROGRAM)
+    launcher = job.start(*OPTIONS)
+    job.wait_until(lambda: job.gates.arrivals, "the first gate")
+
+    launcher.process.send_signal(signal.SIGSTOP)
+    job.gates.open_count = 1
+    job.wait_until(lambda: 1 in job.gates.arrivals, "the second gate")
+    assert len(job.wait_for_status(lambda status: status.state == "running").nodes) >= 2
+    launcher.process.send_signal(signal.SIGCONT)
+    job.gates.release()
+
+    assert job.finish()["rollback_count"] == 0
+    lines = launcher.stdout.splitlines()
+    assert len(lines) == len(set(lines)) == 8000
+
+
+def test_terminal_that_stalls_and_hangs_up_saves_the_job(job):
+    (job.directory / "model.py").write_text(PROGRAM)
+    master, terminal = pty.openpty()
+    command = ["setsid", "--ctty", TIDEOVER, "run", "--store", job.store_path, "--job", "job"]
+    streams = {"stdin": terminal, "stdout": terminal, "stderr": terminal}
+    environment = job.environment | {"TERM": "xterm"}
+    launcher = subprocess.Popen([*command, *OPTIONS], cwd=job.directory, env=environment, **streams)
+    try:
+        wait_until(lambda: job.gates.arrivals, "the first gate")
+        termios.tcflow(terminal, termios.TCOOFF)
+        job.gates.open_count = 1
+        wait_until(lambda: 1 in job.gates.arrivals, "the second gate")
+        job.run_command("checkpoint")
+        os.close(master)
+
+        assert launcher.wait(TIMEOUT_SECONDS) == 130
+    finally:
+        os.close(terminal)
+        with contextlib.suppress(ProcessLookupError):
+            launcher.kill()
+    tail = CommitLog(job.store).read_tail()
+    assert (tail.outcome.state, tail.newest_commit.level) == ("stopped", "store")
