@@ -20,6 +20,8 @@ from tests.mpi.harness import (
 from tests.mpi.test_programs import compare_with_library
 from tideover.mpi.objects.tables import create_tables, decode_tables, encode_tables
 
+READ = "MPI_File_read_at(file, 0, text, 2, MPI_CHAR, MPI_STATUS_IGNORE)"
+
 
 @use_libraries(MPICH_5)
 def test_initialization_and_constructors_wait_for_all_ranks(library, tmp_path):
@@ -35,6 +37,48 @@ def test_initialization_and_constructors_wait_for_all_ranks(library, tmp_path):
 
         assert job.finish() == ["", ""]
         assert job.get_steps() == [0, 0]
+
+
+@pytest.mark.parametrize(
+    ("is_atomic", "call", "expected"),
+    [
+        (0, "MPI_File_read_at_all(file, 0, text, 2, MPI_CHAR, &status)", "2 .."),
+        (0, "MPI_File_read_all(file, text, 2, MPI_CHAR, &status)", "2 .."),
+        (1, f'MPI_File_write_at_all(file, rank, "x", 1, MPI_CHAR, &status); {READ}', "1 xx"),
+        (
+            0,
+            'MPI_File_iwrite_at_all(file, 1, "x", rank, MPI_CHAR, &request);'
+            f"MPI_Wait(&request, &status); {READ}",
+            "0 .x",
+        ),
+    ],
+    ids=["read_at_all", "read_all", "atomic write", "nonblocking write"],
+)
+@use_libraries(MPICH_5)
+def test_collective_transfer_follows_all_earlier_calls(
+    library, is_atomic, call, expected, tmp_path
+):
+    """Rank 1 writes its fill values only once rank 0 waits for it."""
+    statements = f"""char text[3] = ""; MPI_File file; MPI_Status status; MPI_Request request;
+        MPI_File_open(world, "data", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
+        MPI_File_set_atomicity(file, {is_atomic});
+        if (!rank) fclose(fopen("started", "w"));
+        while (rank && access("continue", F_OK)) usleep(1000);
+        if (rank) MPI_File_write_at(file, 0, "..", 2, MPI_CHAR, &status);
+        {call};
+        MPI_Get_count(&status, MPI_CHAR, &value);
+        printf("%d %s", value, text);
+        MPI_File_close(&file)"""
+    command = [build_statements(library, tmp_path, statements)]
+    with MpiJob(command, 2, 1, working_directory=tmp_path) as job:
+        job.wait_until((tmp_path / "started").exists)
+        job.wait_until(lambda: job.blocked.get(0))
+        assert job.cut_anywhere([0, 1])
+        (tmp_path / "continue").touch()
+
+        outputs = job.finish()
+
+    assert outputs[0] == expected and int(outputs[1][0]) > 0
 
 
 def test_tables_of_format_3_have_no_barriers():

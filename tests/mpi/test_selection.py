@@ -55,6 +55,20 @@ def test_conda_packages_with_an_rpath_share_one_client(library):
 
 
 @use_libraries(MPICH_5, MPICH_4, OPEN_MPI_5)
+def test_library_that_ignores_one_invalid_setting_fails_too(library, tmp_path):
+    """MPICH up to 3.3 does not validate its variable, and wrapper scripts select Open MPI's pml."""
+    executable = build_statements(library, tmp_path, 'puts("alone")')
+    environment = os.environ | library.environment | install_client([], tmp_path)
+    del environment["LD_AUDIT"], environment["MPIR_CVAR_BARRIER_INTRA_ALGORITHM"]
+
+    result = subprocess.run(
+        [executable], env=environment | {"OMPI_MCA_pml": "ob1"}, capture_output=True, text=True
+    )
+
+    assert result.returncode and "alone" not in result.stdout
+
+
+@use_libraries(MPICH_5, MPICH_4, OPEN_MPI_5)
 def test_library_that_is_not_replaced_fails_instead_of_running_alone(library, tmp_path):
     """Without LD_AUDIT the program keeps its library, as if that were linked statically."""
     executable = build_statements(library, tmp_path, 'puts("alone")')

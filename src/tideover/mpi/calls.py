@@ -100,6 +100,9 @@ class Call(Protocol):
     def create_request(self, byte_count: int = 0) -> int:
         """Return the handle of a new request that is complete. Its status has `byte_count`."""
 
+    def set_byte_count(self, handle: int, byte_count: int) -> None:
+        """Set the count for the status of a nonblocking barrier."""
+
     def add_window(
         self, handle: int, communicator: int, base: int, sizes: Sequence[int], units: Sequence[int]
     ) -> None:

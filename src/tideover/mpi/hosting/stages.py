@@ -11,7 +11,7 @@ from typing import TypeVar
 
 from tideover.mpi.calls import Callback, Invoke, Scratch
 from tideover.mpi.data_plane import client
-from tideover.mpi.data_plane.constants import FINISHED_TRANSFER
+from tideover.mpi.data_plane.constants import FINISHED_TRANSFER, FIRST_REQUEST
 from tideover.mpi.data_plane.requests import create_request
 from tideover.mpi.data_plane.state import Communicator, Plane
 from tideover.mpi.hosting.cache import Cache
@@ -96,9 +96,13 @@ class Stage:
         self._cache.invalidate(handle)
 
     def create_request(self, byte_count: int = 0) -> int:
-        request = create_request(self._plane, Communicator(0))
+        handle: int = create_request(self._plane, Communicator(0)).handle
+        self.set_byte_count(handle, byte_count)
+        return handle
+
+    def set_byte_count(self, handle: int, byte_count: int) -> None:
+        request = self._plane.requests[handle - FIRST_REQUEST]
         request.mode, request.count = FINISHED_TRANSFER, byte_count
-        return request.handle
 
     def add_window(
         self, handle: int, communicator: int, base: int, sizes: Sequence[int], units: Sequence[int]

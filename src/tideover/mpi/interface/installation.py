@@ -7,9 +7,11 @@ from pathlib import Path
 from tideover.mpi.interface.build import DIRECTORY_VARIABLE, SELECTOR_NAME, build_libraries
 
 # A library that the loader cannot replace, such as a static one, would run each rank as a job of
-# its own. MPI_Init of MPICH and of Open MPI fails on these invalid settings instead.
+# its own. MPI_Init of MPICH and of Open MPI fails on these invalid settings instead. MPICH up to
+# 3.3 ignores the first, and a wrapper script may replace any one of them.
 _FOREIGN_LIBRARY_VARIABLES = dict.fromkeys(
-    ("MPIR_CVAR_BARRIER_INTRA_ALGORITHM", "OMPI_MCA_pml"), "tideover_needs_libmpi.so.12_or_40"
+    ("MPIR_CVAR_BARRIER_INTRA_ALGORITHM", "PMI_PORT", "OMPI_MCA_pml", "OMPI_MCA_op"),
+    "tideover_needs_libmpi.so.12_or_40",
 )
 
 

@@ -1,13 +1,14 @@
 """The reads and writes of MPI-IO. Exactly the bytes of the views are transferred, within the call.
 
-So a nonblocking routine returns a complete request, and a split one ends in its first call.
+So the request of a nonblocking routine is complete, or a barrier if the routine is collective. A
+split routine ends in its first call.
 """
 
 import functools
 import re
 from typing import Any
 
-from tideover.mpi.calls import Callback
+from tideover.mpi.calls import Callback, Scratch
 from tideover.mpi.data_plane.constants import STATUS_IGNORE
 from tideover.mpi.interface.abi import ErrorClass, SystemOperation
 from tideover.mpi.interface.routines import FILE_TRANSFERS
@@ -24,6 +25,7 @@ from tideover.mpi.objects.steps import (
     create_file_error,
     create_system_call,
     gather_words,
+    invoke_routine,
     record_value,
     register_steps,
 )
@@ -93,6 +95,14 @@ def _compare_reads(
     )
 
 
+def _start_barrier(file: File, is_abandoned: bool) -> Steps[int]:
+    """Return a request that is complete once all ranks have made their transfers."""
+    (word,) = yield from invoke_routine("Ibarrier", file.communicator, Scratch(0), words=[-1])
+    if is_abandoned:
+        yield from invoke_routine("Request_free", Scratch(0), words=[word])
+    return word  # A request's handle is negative, so the upper half of -1 extends its sign.
+
+
 @register_steps(*FILE_TRANSFERS)
 def transfer_data(context: Context, file: File, *inputs: Any) -> Steps[int | None]:
     """`inputs` are the offset, if the routine has one, the address, the count and the datatype."""
@@ -123,6 +133,8 @@ def transfer_data(context: Context, file: File, *inputs: Any) -> Steps[int | Non
     get_items = functools.partial(_describe_items, address, count, datatype)
     if direction == "write" and is_collective and not is_nonblocking and not file.is_atomic:
         result = yield from write_aggregated(context, file, position, byte_count, get_items)
+    elif is_collective and not is_nonblocking and context.tables.has_barriers:
+        yield from invoke_routine("Barrier", file.communicator)  # Like ROMIO's first exchange.
     if result is None and byte_count:
         yield from file_pointers.lock_file(file)
         (result,) = yield (
@@ -140,11 +152,17 @@ def transfer_data(context: Context, file: File, *inputs: Any) -> Steps[int | Non
     elif (is_collective or pointer == "_ordered") and not is_nonblocking:
         # Programs expect it to be ordered like ROMIO's exchange.
         result = (yield from agree_on_error(file.communicator, result)) or result
+    request = None
+    if is_collective and is_nonblocking and context.tables.has_barriers:
+        request = yield from _start_barrier(file, is_abandoned=result < 0)
     is_short = result < byte_count and not pointer
     if is_short and (result < 0 or (not is_interleaved and _stops_at_end(context, file, datatype))):
         unused_count = byte_count // etype_size - max(result, 0) // etype_size
         file.position = max(file.position - unused_count, 0)
     check_result(result, file.path)
+    if request is not None:
+        context.call.set_byte_count(request, result)
+        return request
     if is_nonblocking:
         return context.call.create_request(result)
     if is_split:

@@ -211,9 +211,9 @@ class Tables(Struct, omit_defaults=True):
     file_error_handler: That of MPI_FILE_NULL, which a new file inherits.
     error_messages: Those of the latest error codes.
     has_barriers: Routines end with the barriers of `barriers.py`, leaders use
-        `PEER_BRIDGE_BIT`, and MPI_File_read_all exchanges its ranges. All ranks must agree, so it
-        stays False in the images of an earlier release, in which some ranks may be past such a
-        call and others before it.
+        `PEER_BRIDGE_BIT`, and collective transfers of files have further steps. All ranks must
+        agree, so it stays False in the images of an earlier release, in which some ranks may be
+        past such a call and others before it.
     """
 
     version: int
