@@ -52,7 +52,7 @@ class StoredPages:
             self._packs = self._store.read_packs(self._key, self._store.list_names(self._key))
             return self._select_ranges(self._packs, digests)
 
-        return repeat_failed_read(read_tables)
+        return repeat_failed_read(self._store.store, read_tables)
 
     def download_range(
         self, page_range: PageRange, accept_pages: AcceptPages, pace: Callable[[int], None]
@@ -79,7 +79,7 @@ class StoredPages:
                 accept_pages(digest_indices[selected], pages, rows)
                 start, accepted_count = start + len(pages), accepted_count + len(rows)
 
-        repeat_failed_read(download_rest)
+        repeat_failed_read(self._store.store, download_rest)
 
     def _select_ranges(self, packs: list[Pack], digests: Digests) -> list[PageRange]:
         pack_indices, page_indices = locate_pages(packs, digests)

@@ -155,7 +155,7 @@ class CheckpointStore:
                 ) from error
             return entries
 
-        return repeat_failed_read(read_once)
+        return repeat_failed_read(self._store, read_once)
 
     def download_piece(
         self,
@@ -172,7 +172,8 @@ class CheckpointStore:
         """
         piece_key = self._get_piece_key(key, index)
         repeat_failed_read(
-            lambda: self._download_once(piece_key, destination, digest, pace, handle_error)
+            self._store,
+            lambda: self._download_once(piece_key, destination, digest, pace, handle_error),
         )
 
     def _download_once(

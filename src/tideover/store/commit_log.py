@@ -51,7 +51,9 @@ class CommitLog:
         """
         key, data = self._get_key(record.index), encode_with_checksum(record)
         return repeat_failed_read(
-            lambda: self._decode(record.index, self._store.create(key, data)), _READ_ERRORS
+            self._store,
+            lambda: self._decode(record.index, self._store.create(key, data)),
+            _READ_ERRORS,
         )
 
     def read(self, index: int) -> Record | None:
@@ -64,7 +66,7 @@ class CommitLog:
                 raise ConfigurationError("the job was deleted from the store")
             return None if data is None else self._decode(index, data)
 
-        return repeat_failed_read(read_once, _READ_ERRORS)
+        return repeat_failed_read(self._store, read_once, _READ_ERRORS)
 
     def read_job(self) -> JobDescription | None:
         """Return the description in record 0, if the job exists."""

@@ -69,7 +69,7 @@ class PackStore:
     """The packs of one job. Methods block, are thread-safe and raise `StoreError`."""
 
     def __init__(self, store: Store, job_id: str, handle_error: ErrorHandler | None = None) -> None:
-        self._store = store
+        self.store = store
         self._prefix = get_checkpoint_prefix(job_id)
         self._handle_error = handle_error
 
@@ -85,7 +85,7 @@ class PackStore:
         """Return the sorted names of a bundle's packs. `sync_packs` makes them durable."""
         while True:
             try:
-                keys = self._store.list_keys(self.get_directory(key))
+                keys = self.store.list_keys(self.get_directory(key))
             except StoreError as error:
                 if self._handle_error is None:
                     raise
@@ -99,7 +99,7 @@ class PackStore:
 
         def read_pack(name: str) -> Pack | None:
             with contextlib.suppress(CorruptDataError):
-                return repeat_failed_read(lambda: self._read_table(key, name))
+                return repeat_failed_read(self.store, lambda: self._read_table(key, name))
             return None
 
         with ThreadPoolExecutor(TABLE_READER_COUNT, "pack-table") as executor:
@@ -108,11 +108,11 @@ class PackStore:
     def sync_packs(self, packs: Iterable[Pack]) -> None:
         """Make packs durable whose writer may have died before it synced their names."""
         if keys := list(map(self.get_object_key, packs)):
-            self._store.sync_keys(keys)
+            self.store.sync_keys(keys)
 
     def upload_pack(self, pack: Pack, parts: Iterable[Bytes]) -> None:
         """Write a pack. `parts` yields the blocks of its verified pages, and then its table."""
-        self._store.put_stream(self.get_object_key(pack), parts, byte_count=pack.byte_count)
+        self.store.put_stream(self.get_object_key(pack), parts, byte_count=pack.byte_count)
 
     def copy_pack(self, pack: Pack, key: BundleKey) -> bool:
         """Return whether the bundle `key` now has a durable copy of `pack`.
@@ -121,10 +121,10 @@ class PackStore:
         """
         target_key = self.get_object_key(pack._replace(key=key))
         with contextlib.suppress(StoreError):  # During an outage the next request raises too.
-            self._store.copy(self.get_object_key(pack), target_key)
-        if self._store.get_size(target_key) != pack.byte_count:
+            self.store.copy(self.get_object_key(pack), target_key)
+        if self.store.get_size(target_key) != pack.byte_count:
             return False
-        self._store.sync_keys([target_key])
+        self.store.sync_keys([target_key])
         return True
 
     def stream_blocks(self, pack: Pack, first_index: int) -> Iterator[Bytes]:
@@ -144,7 +144,7 @@ class PackStore:
 
     def _stream(self, object_key: str, offset: int) -> Iterator[Bytes]:
         try:
-            yield from stream_object(self._store, object_key, offset, self._handle_error)
+            yield from stream_object(self.store, object_key, offset, self._handle_error)
         except FileNotFoundError:
             raise CorruptDataError(f"{object_key} is missing from the store") from None
 

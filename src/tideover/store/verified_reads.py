@@ -9,18 +9,22 @@ import msgspec
 import xxhash
 
 from tideover.errors import CorruptDataError, StoreError, TideoverError
+from tideover.store.base import Store
 
 Result = TypeVar("Result")
 
 CONFIRMING_READ_COUNT = 3
 MAX_READ_COUNT = 6
+_ABSENT_KEY = "claims/never-written"
 
 _CHECKSUM_SUFFIX = b',"checksum":"%b"}'
 _CHECKSUM_SUFFIX_PATTERN = re.compile(rb',"checksum":"(.{32})"}\s*\Z', re.DOTALL)
 
 
 def repeat_failed_read(
-    read: Callable[[], Result], error_types: tuple[type[TideoverError], ...] = (CorruptDataError,)
+    store: Store,
+    read: Callable[[], Result],
+    error_types: tuple[type[TideoverError], ...] = (CorruptDataError,),
 ) -> Result:
     """Call `read`, which downloads and verifies an object, until it succeeds.
 
@@ -29,12 +33,15 @@ def repeat_failed_read(
 
     Raises:
         StoreError: The failures differ, so the transfer is at fault and not the object.
+            Or something other than `store` answers, such as a gateway's maintenance page.
     """
     message_counts: Counter[str] = Counter()
     while True:
         try:
             return read()
         except error_types as error:
+            if store.get(_ABSENT_KEY) is not None:
+                raise StoreError("something other than the store answers its requests") from error
             message_counts[str(error)] += 1
             if message_counts[str(error)] == CONFIRMING_READ_COUNT:
                 raise

@@ -45,7 +45,7 @@ class ReceiptLog:
         self.announced_paths = set(summary.announced_versions)
         self.completed_versions = summary.completed_versions
         self._record_count = summary.record_count
-        while repeat_failed_read(self._read_record):
+        while repeat_failed_read(self._store, self._read_record):
             self._record_count += 1
 
     def _read_record(self) -> bool:

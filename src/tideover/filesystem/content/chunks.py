@@ -60,4 +60,4 @@ def download_chunk(store: Store, digest: bytes) -> bytes:
         verify_chunk(digest, data, "the store")
         return data or b""
 
-    return repeat_failed_read(read_chunk)
+    return repeat_failed_read(store, read_chunk)

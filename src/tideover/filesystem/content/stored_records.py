@@ -22,7 +22,7 @@ def get_record_prefix(job_id: str) -> str:
 def read_record(store: Store, key: str) -> bytes | None:
     """Return the verified MessagePack of `key`, or None if it is absent."""
     return repeat_failed_read(
-        lambda: _verify(key, data) if (data := store.get(key)) is not None else None
+        store, lambda: _verify(key, data) if (data := store.get(key)) is not None else None
     )
 
 
@@ -36,7 +36,7 @@ def read_or_create_record(store: Store, key: str, create_value: Callable[[], Any
         store.sync_keys([key])
         return existing
     data = _encode(create_value())
-    return repeat_failed_read(lambda: _verify(key, store.create(key, data)))
+    return repeat_failed_read(store, lambda: _verify(key, store.create(key, data)))
 
 
 def _encode(value: Any) -> bytes:
