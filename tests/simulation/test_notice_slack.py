@@ -133,3 +133,10 @@ def test_ranks_leave_at_once_after_a_warned_node_has_ended_early():
 @pytest.mark.xfail(strict=True, reason="KB-22: the first node that ends early costs a rollback")
 def test_first_warned_node_that_ends_early_causes_no_rollback():
     assert run_early_ends(1) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="KB-23: a notice before the first commit gets no shadow")
+def test_notice_before_the_first_commit_gets_a_shadow():
+    faults = [Fault(2, "reclaim", "follower", 120)]
+    world = run_scenario(create_fleet(faults, group_count=4, step_count=200, catch_up_rate=0.3))
+    assert [item.method for item in select_entries(world, history.TakeoverFinished)] == ["live"]

@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.simulation.run import check_world, select_entries
-from tests.simulation.scenarios import Scenario
+from tests.simulation.run import check_world, run_seeds, select_entries
+from tests.simulation.scenarios import Fault, Scenario
 from tests.simulation.world import World
 from tideover.protocol import history
 
@@ -31,3 +31,15 @@ def test_commit_survives_an_outage_of_all_nodes_but_the_coordinator(seed, kind, 
     assert select_entries(world, history.RecoveryStarted)
     assert "revoke" not in {record.kind for record in world.store.records}
     assert not any(verdict.violations for verdict in check_world(world))
+
+
+def test_cut_off_holders_pass_the_commit_on_through_the_store():
+    """CORE-206."""
+    for world in run_seeds(
+        Fault(5, "isolation", "node_and_replica", 1000),
+        group_count=4,
+        spare_count=2,
+        settings={"store_interval_seconds": 1000.0},
+        forbidden_counts=("revocation_count",),
+    ):
+        assert select_entries(world, history.JobEnded)[0].time < 100

@@ -295,20 +295,12 @@ def test_cut_off_nodes_stay_while_they_have_the_only_copies():
         forbidden_counts=("revocation_count",),
         seed_count=3,
     )
-    # A coordinator that is among them puts the commit into the store, and only then may they exit.
+    # They put the commit into the store, and only then may they exit.
     for world in worlds:
         records = select_entries(world, history.RecordAppended)
         stored_at = min(item.time for item in records if item.level == "store" and item.step)
         assert all(entry.time > stored_at for entry in select_entries(world, history.NodeExited))
-    worlds = [
-        world
-        for world in worlds
-        if "node-0" not in select_entries(world, history.FaultInjected)[0].member_ids
-    ]
-    assert worlds
-    for world in worlds:
-        assert world.now > 100
-        assert {entry.reason for entry in select_entries(world, history.NodeExited)} == {"finished"}
+        assert "unreachable" in {item.reason for item in select_entries(world, history.NodeExited)}
 
 
 def test_uploads_and_publications_leave_a_node_without_the_store():

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from tideover.protocol import events, history, instructions
 from tideover.protocol.cache import CacheState
-from tideover.protocol.identifiers import NO_BALLOT, Ballot
+from tideover.protocol.identifiers import NO_BALLOT, Ballot, BundleKey
 from tideover.protocol.instance import InstanceState
 from tideover.protocol.instructions import Output
 from tideover.protocol.messages import (
@@ -124,6 +124,12 @@ class AgentState:
             self._output.append(instructions.ApplyPlan(plan))
         self._reconcile(now)
         self.cache.release_unretained(directive.retained_ids)
+
+    def add_uploads(self, keys: tuple[BundleKey, ...]) -> None:
+        """Upload the bundles as a part of the directive, until the next directive."""
+        uploads = tuple(dict.fromkeys((*self.directive.uploads, *keys)))
+        if uploads != self.directive.uploads:
+            self.directive = replace(self.directive, uploads=uploads)
 
     def start_contingency(self) -> None:
         """Follow the directive's contingency until the next directive. An id starts only once."""

@@ -11,7 +11,7 @@ import zlib
 from msgspec.structs import replace
 
 from tideover.protocol import events, history, instructions
-from tideover.protocol.identifiers import NO_BALLOT, Ballot
+from tideover.protocol.identifiers import NO_BALLOT, Ballot, BundleKey
 from tideover.protocol.instructions import Output
 from tideover.protocol.liveness import HeartbeatTracker
 from tideover.protocol.messages import NodeDescription
@@ -140,6 +140,16 @@ class Election:
             return False
         alive_ids = (heartbeat.node_id for heartbeat in self._heartbeats.list_alive())
         return self._has_had_leader or self._is_frequent_reader or self.leader.node_id in alive_ids
+
+    def list_ordered_uploads(self, now: float) -> tuple[BundleKey, ...]:
+        """Return the bundles that the unreachable leader's heartbeat asks this node to upload."""
+        return tuple(
+            key
+            for heartbeat in (self._heartbeats.list_alive() if self.is_cut_off(now) else ())
+            if self.leader is not None and heartbeat.node_id == self.leader.node_id
+            for key, node_id in heartbeat.upload_orders
+            if node_id == self._node.node_id
+        )
 
     def get_heartbeat_period_seconds(self) -> float:
         """Return the period of those heartbeats, which must change within each failure timeout."""

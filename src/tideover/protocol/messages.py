@@ -635,6 +635,7 @@ class StoreHeartbeat(msgspec.Struct, frozen=True):
         member_count: The size of the writer's connected group if it coordinates, else None.
         is_cut_off: The writer has been without a coordinator for a whole failure timeout.
         is_self_sufficient: The writer coordinates, and its commits need no copy on a non-member.
+        upload_orders: Bundles that only non-members hold, each with the node that must upload it.
     """
 
     node_id: str
@@ -643,3 +644,4 @@ class StoreHeartbeat(msgspec.Struct, frozen=True):
     is_cut_off: bool
     bundles: tuple[BundleKey, ...]
     is_self_sufficient: bool = False
+    upload_orders: tuple[tuple[BundleKey, str], ...] = ()

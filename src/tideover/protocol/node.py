@@ -102,6 +102,7 @@ class Node:
                     self.coordinator.handle(event, now)
             case events.StoreRead() if event.read_id == ELECTION_READ_ID:
                 self.election.handle_store_read(event, now)
+                self.agent.add_uploads(self.election.list_ordered_uploads(now))
             case events.StoreRead() if event.read_id == PROBE_ID:
                 self.agent.store_probe.note_answer()
             case events.StoreRead() if self.coordinator:
@@ -294,6 +295,7 @@ class Node:
                 is_cut_off=self.coordinator is None and self.election.is_cut_off(now),
                 bundles=tuple(key for key, digest in self.agent.cache.digests.items() if digest),
                 is_self_sufficient=bool(self.coordinator and self.coordinator.is_self_sufficient()),
+                upload_orders=self.coordinator.list_upload_orders() if self.coordinator else (),
             )
             self._output.append(instructions.WriteHeartbeat(heartbeat))
 

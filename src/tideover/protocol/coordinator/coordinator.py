@@ -58,7 +58,7 @@ from tideover.protocol.coordinator.takeover import Takeover
 from tideover.protocol.coordinator.takeovers import Takeovers
 from tideover.protocol.coordinator.termination import Termination
 from tideover.protocol.coordinator.transfers import Transfers
-from tideover.protocol.identifiers import Epoch
+from tideover.protocol.identifiers import BundleKey, Epoch
 from tideover.protocol.instructions import Output, Send
 from tideover.protocol.messages import Delegation, Hello, LinkFailure, Plan, Report, Source
 from tideover.protocol.parameters import Parameters
@@ -222,6 +222,10 @@ class Coordinator:
             for commit in self._log.list_cached_commits()
             for group, digest in enumerate(commit.digests)
         )
+
+    def list_upload_orders(self) -> tuple[tuple[BundleKey, str], ...]:
+        """Return the `upload_orders` of this node's heartbeat in the store."""
+        return tuple(self._restore_point.uploader_ids.items())
 
     def get_status(self, now: float) -> JobStatus:
         """Return a snapshot of the job."""

@@ -59,6 +59,10 @@ class Recovery:
         newest = self._log.tail.newest_commit
         return self._map.header.state == "running" and newest is not None and newest.is_final
 
+    def list_uploader_ids(self) -> list[str]:
+        """Return the cut-off nodes whose uploads the recovery waits for."""
+        return sorted(set(self._restore_point.uploader_ids.values()))
+
     def export_pause(self) -> tuple[str | None, dict[int, str]]:
         """Return the fields of a `Delegation` that describe the running recovery."""
         return self._paused_at_id, dict(self._departed_ids) if self._paused_at_id else {}

@@ -9,7 +9,11 @@ from tideover.protocol.records import Commit
 
 
 class RestorePoint:
-    """The newest unrevoked commit, once it is certain and every bundle of it is available."""
+    """The newest unrevoked commit, once it is certain and every bundle of it is available.
+
+    Attributes:
+        uploader_ids: For each missing bundle, a holder that reaches the store but not this node.
+    """
 
     def __init__(
         self,
@@ -20,6 +24,7 @@ class RestorePoint:
         *,
         are_holders_gone: bool,
     ) -> None:
+        self.uploader_ids: dict[BundleKey, str] = {}
         self._environment = environment
         self._log = log
         self._inventory = inventory
@@ -40,12 +45,14 @@ class RestorePoint:
         if pending is not None and _get_id(pending.newest_commit) != _get_id(commit):
             return False
         if commit is None:
+            self.uploader_ids = {}
             return True
         missing_groups = [
             group
             for group, digest in enumerate(commit.digests)
             if not self._inventory.is_available((commit.checkpoint_id, group), digest)
         ]
+        self._assign_uploaders([(commit.checkpoint_id, group) for group in missing_groups])
         is_unusable = commit.checkpoint_id in self._inventory.unusable_ids
         if not missing_groups and not is_unusable:
             self._missing_since.clear()
@@ -59,6 +66,15 @@ class RestorePoint:
             self._revoke(commit, missing_groups)
         return False
 
+    def _assign_uploaders(self, keys: list[BundleKey]) -> None:
+        """A partition may last, and the store is then the only path. An uploader keeps its task."""
+        previous, self.uploader_ids, missing_keys = self.uploader_ids, {}, set(keys)
+        for heartbeat in self._reader.heartbeats.list_alive() if keys else ():
+            for key in heartbeat.bundles if heartbeat.is_cut_off else ():
+                is_kept = previous.get(key) == heartbeat.node_id
+                if key in missing_keys and (is_kept or key not in self.uploader_ids):
+                    self.uploader_ids[key] = heartbeat.node_id
+
     def _is_lost(self, commit: Commit, missing_groups: list[int]) -> bool:
         timeout = self._environment.parameters.failure_timeout_seconds
         watched_seconds = self._reader.heartbeats.watched_seconds
@@ -69,7 +85,7 @@ class RestorePoint:
         }
         self._reader.request_scan()
         wait_seconds = 0 if commit.checkpoint_id in self._abandoned_ids else 2 * timeout
-        # A holder that is cut off but still writes heartbeats will be back.
+        # A holder that is cut off but still writes heartbeats will be back, or upload the bundle.
         announced_keys = {
             key for heartbeat in self._reader.heartbeats.list_alive() for key in heartbeat.bundles
         }

@@ -133,6 +133,9 @@ class StatusView:
         if node_ids := [item.node_id for item in members if item.state.is_store_unreachable]:
             others = f" and {len(node_ids) - 1} more" if node_ids[1:] else ""
             return f"the store requests of {node_ids[0]}{others} keep failing"
+        if members and (node_ids := self._recovery.list_uploader_ids()):
+            others = f" and {len(node_ids) - 1} more" if node_ids[1:] else ""
+            return f"waiting for the checkpoint's upload by the unreachable {node_ids[0]}{others}"
         if members and (refusals := list_blocking_refusals(self._members)):
             return f"{refusals[0][0].node_id} lacks room: {refusals[0][1].message}"
         if self._checkpoints.attempt and (obstacle := self._cut_progress.describe_obstacle()):
