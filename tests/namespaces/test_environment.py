@@ -29,6 +29,8 @@ def test_parameters_stay():
         "OLDPWD": "/home",
         "SORT_KEY": "depth",
         "HIGH_PASS": "0.25",
+        "LOW_PASS": "1000",
+        "RUN_PWD": "/scratch/run",
         "SECOND_PASS": "true",
         "TOKENIZERS_PARALLELISM": "false",
         "GIT_AUTHOR_NAME": "author",

@@ -19,7 +19,12 @@ from tideover.filesystem.manifest import PublishedFile, open_inode_table
 from tideover.filesystem.publication.manifests import map_in_threads
 from tideover.filesystem.publication.output_tree import FileContents, OutputTree
 from tideover.filesystem.records import Inode, Name, is_private
-from tideover.filesystem.settings import OUTPUT_DIRECTORY, FileServerSettings
+from tideover.filesystem.settings import (
+    IMPORT_DIRECTORY,
+    OUTPUT_DIRECTORY,
+    PHASE_DIRECTORY,
+    FileServerSettings,
+)
 from tideover.filesystem.tables import TableSet
 from tideover.protocol.records import SANDBOX_KEY
 from tideover.store.commit_log import CommitLog
@@ -44,6 +49,7 @@ class CheckpointFiles:
             group_count=job.group_count,
             shared_directories=tuple(shlex.split(identity[SANDBOX_KEY])),
             output_directory=OUTPUT_DIRECTORY,
+            unpublished_directories=(IMPORT_DIRECTORY, PHASE_DIRECTORY),
             work_directory="",
         )
         self._chunks: dict[bytes, bytes] = {}

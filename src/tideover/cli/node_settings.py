@@ -21,6 +21,7 @@ from tideover.cli.program_options import create_program, is_encodable
 from tideover.errors import ConfigurationError
 from tideover.protocol.parameters import DEFAULT_STEP_TIMEOUT_SECONDS, Parameters
 from tideover.protocol.records import STORE_COMMIT_COUNT
+from tideover.sandbox.environment import list_ambiguous_names
 from tideover.store.location import resolve_location
 from tideover.support.console import print_message
 from tideover.support.units import format_duration
@@ -95,6 +96,11 @@ def create_node_settings(
     if options.shared_directory:
         print_message("--shared-directory has no effect: all ranks share one run directory")
     program = create_program(options)
+    if names := list_ambiguous_names(os.environ, program.passed_variables):
+        print_message(
+            f"the ranks get placeholders for {', '.join(names)}, which may hold credentials; "
+            "pass each one that the program reads with -x NAME"
+        )
     for path in options.input_files or ():
         store, directory = Path(resolve_location(options.store)), path.resolve()
         if store.is_relative_to(directory) and STORE_NAME not in store.relative_to(directory).parts:

@@ -137,8 +137,8 @@ def _list_secret_paths(token_file: Path | None) -> tuple[str, ...]:
 
 
 def _find_executable(name: str) -> str:
-    """Look in the current directory, then in PATH, which need not have this interpreter."""
-    path = shutil.which(os.path.join(".", name)) or shutil.which(name)
+    """Look in PATH, as `mpiexec` does, then here. PATH need not have this interpreter."""
+    path = shutil.which(name) or shutil.which(os.path.join(".", name))
     if path is None and is_python(name) and "/" not in name:
         path = shutil.which(name, path=os.path.dirname(sys.executable))
     if path is None:

@@ -43,7 +43,7 @@ class GroupSettings(msgspec.Struct, frozen=True, kw_only=True):
     group_size: int
     rank_count: int
     commands: tuple[RankCommand, ...]
-    environment: dict[str, str]
+    environment: dict[bytes, bytes]
     stdin_path: str | None
     may_reset_connections: bool
     mount_directory: str

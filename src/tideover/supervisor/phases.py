@@ -17,18 +17,21 @@ from tideover.support.exits import describe_exit
 
 SHELL = "/bin/sh"
 _NICE = shutil.which("nice", path=os.defpath) or "nice"
+_SETSID = shutil.which("setsid", path=os.defpath) or "setsid"
 # Exists from the start of a command until its success, with its option and then its exit status.
 _RESULT_PATH = Path(RUNTIME_DIRECTORY, "phase")
 # A variable of the shell may be one of the program's too, so each has a prefix.
 _FUNCTIONS = """
-wait_for_file() {{
+wait_until() {{
   tideover_count=0
-  until [ -e "$1" ]; do
+  until "$@"; do
     if [ $((tideover_count += 1)) -le 20 ]; then command -p sleep 0.1; else command -p sleep 1; fi
   done
 }}
+wait_for_file() {{ wait_until [ -e "$1" ]; }}
+has_group_ended() {{ ! kill -s 0 -- "-$1" 2>/dev/null; }}
 run_command() {{
-  (unset {variables}; cd {directory} && exec {shell} -c -- "$2") </dev/null
+  (unset {variables}; cd {directory} && exec {setsid} {shell} -c -- "$2") </dev/null
   set -- "$1" $?
   [ $2 = 0 ] || {{ echo "$1 $2" >{result}; exit 1; }}
   command -p rm {result}
@@ -55,14 +58,23 @@ def wrap_command(
     pre_command, post_command = settings.pre_command, settings.post_command
     if not (pre_command or post_command):
         return words
-    lines = [
-        _FUNCTIONS.format(
-            variables=" ".join(rank_variables),
-            directory=shlex.quote(settings.files.shared_directories[0]),
-            shell=SHELL,
-            result=_RESULT_PATH,
-        )
-    ]
+    functions = _FUNCTIONS.format(
+        variables=" ".join(rank_variables),
+        directory=shlex.quote(settings.files.shared_directories[0]),
+        setsid=_SETSID,
+        shell=SHELL,
+        result=_RESULT_PATH,
+    )
+    lines = [functions]
+
+    def run_after_rank(text: str) -> str:
+        """In the background, since the supervisor checks a rank when its first process exits.
+
+        The rank's process group has what the program has left behind, which may still write.
+        """
+        script = f'{functions}\nwait_until has_group_ended "$1"\n{text}'
+        return f"{_SETSID} {SHELL} -c {shlex.quote(script)} tideover $$ &"
+
     if pre_command and rank:
         lines.append(f"wait_for_file {PHASE_DIRECTORY}/ready")
     elif pre_command:
@@ -71,14 +83,15 @@ def wrap_command(
     if not post_command:
         lines.append('exec "$@"')
     elif rank:
-        lines += [_PROGRAM, f": >{PHASE_DIRECTORY}/{rank}"]
-    else:  # In the background, since the supervisor checks a rank when its first process exits.
+        lines += [_PROGRAM, run_after_rank(f": >{PHASE_DIRECTORY}/{rank}")]
+    else:
         loop = (
             f"while [ $((tideover_rank += 1)) -lt {settings.rank_count} ]; "
             f"do wait_for_file {PHASE_DIRECTORY}/$tideover_rank; done"
         )
         lines += [_PROGRAM, f"echo --post >{_RESULT_PATH}"]
-        lines.append(f"(tideover_rank=0; {loop}; run_command --post {shlex.quote(post_command)}) &")
+        text = f"tideover_rank=0; {loop}; run_command --post {shlex.quote(post_command)}"
+        lines.append(run_after_rank(text))
     return [SHELL, "-c", "\n".join(lines), "tideover", *_create_env_prefix(environment), *words]
 
 

@@ -11,6 +11,7 @@ from tideover.errors import RetryError
 from tideover.filesystem.references import finish_restore
 from tideover.image import ImageContext, inspect_trees, restore_trees
 from tideover.image.capture import Capture
+from tideover.image.hierarchy import read_last_pid, write_last_pid
 from tideover.image.sections import PageRequest
 from tideover.mpi.service import MpiService
 from tideover.sandbox.sandbox import Sandbox
@@ -24,6 +25,7 @@ from tideover.supervisor.streams import RankStreams
 from tideover.supervisor.words import StepWords
 from tideover.tracing.stopped import StoppedProcess
 
+_PORTABLE_PID_COUNT = 32_000  # Below the default kernel.pid_max of any node.
 FREEZE_TIMEOUT_SECONDS = 5.0
 OUTPUT_DIRECTORY_VARIABLE = "TIDEOVER_OUTPUT_DIRECTORY"
 
@@ -95,12 +97,18 @@ class RankTrees:
         settings = self._settings
         self.is_launched = True
         self._mpi.install_client(settings.commands[0].words, Path(RUNTIME_DIRECTORY))
+        # Programs name scratch files and seed generators by pid, so each group has its own range.
+        first_pid = settings.group * (_PORTABLE_PID_COUNT // settings.files.group_count)
+        write_last_pid(max(first_pid, read_last_pid()))
+        inherited_variables = {
+            os.fsdecode(name): os.fsdecode(value) for name, value in settings.environment.items()
+        }
         for index, streams in enumerate(self.streams):
             rank, command = settings.first_rank + index, settings.commands[index]
             variables = self._mpi.get_environment(rank) | _create_launcher_variables(
                 settings, index
             )
-            environment = settings.environment | command.variables | variables
+            environment = inherited_variables | command.variables | variables
             environment[OUTPUT_DIRECTORY_VARIABLE] = settings.files.output_directory
             path = settings.stdin_path if rank == 0 else os.devnull
             stdin = os.open(path, os.O_RDONLY) if path else os.dup(self.stdin.read_descriptor)

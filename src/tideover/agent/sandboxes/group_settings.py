@@ -19,6 +19,7 @@ def create_group_settings(
     """`mount_directory` need not exist."""
     program, parameters = context.settings.program, context.settings.parameters
     ranks = parameters.list_ranks(group)
+    environment = create_rank_environment(os.environ, program.passed_variables)
     return GroupSettings(
         job_id=context.job_id,
         group=group,
@@ -27,7 +28,7 @@ def create_group_settings(
         commands=tuple(program.select_command(rank, parameters.rank_count) for rank in ranks),
         pre_command=program.pre_command,
         post_command=program.post_command,
-        environment=create_rank_environment(os.environ, program.passed_variables),
+        environment={os.fsencode(name): os.fsencode(value) for name, value in environment.items()},
         stdin_path=None if context.settings.has_piped_stdin else program.stdin_path or os.devnull,
         may_reset_connections=program.may_reset_connections,
         mount_directory=str(mount_directory),
