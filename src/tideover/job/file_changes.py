@@ -62,6 +62,9 @@ class InitialFiles:
         """
         descriptors = open_files.omit_structured_files(open_files.list_descriptors())
         pairs, mapped_paths = self._pair_descriptors(descriptors), open_files.list_mapped_paths()
+        descriptors = [
+            item for item in descriptors if item.number in pairs or not item.is_installed
+        ]
         files, shared_files, names = [], [], []
         for item, file in zip(descriptors, open_files.describe_files(descriptors), strict=True):
             is_output = item.is_shared and item.is_named
@@ -71,7 +74,7 @@ class InitialFiles:
                 files.append(file if is_output else replace(file, pending_writes=[]))
                 continue
             files += [file] * (is_output and item.is_writable)  # Its buffer belongs to the file.
-            if not (item.is_installed or (item.path in mapped_paths and not file.has_file_object)):
+            if file.has_file_object or item.path not in mapped_paths:
                 names.append(f"the file {os.fsdecode(item.path)}, which a step has opened")
         paired_numbers = {item.descriptor.number for item in pairs.values()}
         for initial in self._files:
@@ -90,12 +93,14 @@ class InitialFiles:
     def _pair_descriptors(self, descriptors: list[Descriptor]) -> dict[int, _InitialFile]:
         """Return, by number, those that are still open, or open again at their path."""
         pairs: dict[int, _InitialFile] = {}
-        remaining = list(self._files)
+        remaining = {item.descriptor.number: item for item in self._files}
         for get_key in _KEY_FUNCTIONS:
+            candidates: dict[object, list[int]] = {}
+            for number, file in remaining.items():
+                candidates.setdefault(get_key(file.descriptor), []).append(number)
             for item in descriptors:
-                matches = [file for file in remaining if get_key(file.descriptor) == get_key(item)]
-                if matches and item.number not in pairs:
-                    remaining.remove(pairs.setdefault(item.number, matches[0]))
+                if item.number not in pairs and (numbers := candidates.get(get_key(item))):
+                    pairs[item.number] = remaining.pop(numbers.pop(0))
         return pairs
 
 

@@ -55,8 +55,8 @@ def add_origin(
     existing = log.read_job()
     origin = existing.origin if existing else None
     if origin and (origin.job_name, origin.step) == (name, step) and not is_fresh:
-        if (tail := log.read_tail()) and (tail.kind == "finish" or is_unstarted(log, tail)):
-            _check_source_not_replaced(settings, origin, is_finished=tail.kind == "finish")
+        if (tail := log.read_tail()) and tail.outcome:  # A node may join a running job without it.
+            _check_source_not_replaced(settings, origin)
         return replace(proposed, origin=origin)
     source = StoredJob(settings.store_location, name, settings.token)
     job = source.description
@@ -209,19 +209,16 @@ def _naming_source(name: str) -> Iterator[None]:
         raise ConfigurationError(f"--restart-from {name}: {error}") from error
 
 
-def _check_source_not_replaced(
-    settings: NodeSettings, origin: Origin, *, is_finished: bool
-) -> None:
+def _check_source_not_replaced(settings: NodeSettings, origin: Origin) -> None:
     try:
         source = StoredJob(settings.store_location, origin.job_name, settings.token)
     except ConfigurationError:  # It may be deleted after the import.
         return
     if source.description.job_id != origin.job_id:
-        progress = "has finished" if is_finished else "has saved no step since"
         raise ConfigurationError(
-            f"--restart-from {origin.job_name}: this job has imported an earlier job of that name, "
-            f"and {progress}; nothing was changed. Add --fresh to import the present one, or omit "
-            "--restart-from to continue from the earlier one."
+            f"--restart-from {origin.job_name}: this job has imported an earlier job of that name; "
+            "nothing was changed. Add --fresh to import the present one, or omit --restart-from to "
+            "continue from the earlier one."
         )
 
 
