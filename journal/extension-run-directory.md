@@ -26,4 +26,7 @@ therefore keeps up to 256 former names for each directory and group. Beyond that
 ## What failed
 
 The random test (`tests/archive/test_run_directory.py`) found a further bug with its eighth seed: after an extension had renamed an imported directory, `output/` lacked the
-inputs in it. Reading found another: an imported directory had a new inode number, which the names of a hard-linked input below it did not have.
+inputs in it. Further seeds found that the publication failed if the host had a file at such a directory's path, and that set-up's directory returned if steps had replaced
+its parent: former names are now also kept by the input directory's inode. A restore keeps `st_dev` but not the devices of `/proc/self/maps`, so mappings are told apart by the kernel's names.
+
+Reading found another bug: an imported directory had a new inode number, which the names of a hard-linked input below it did not have.

@@ -18,7 +18,7 @@ from tideover.filesystem.settings import FileServerSettings
 
 pytestmark = pytest.mark.usefixtures("kernel_support")
 
-SEEDS = os.environ.get("CHAIN_SEEDS", "8").split()
+SEEDS = os.environ.get("CHAIN_SEEDS", "").split()
 HEADER = """
 import json, sys
 import tideover
@@ -82,7 +82,7 @@ def stage_files(job, generator, year):
             item.write_text(f"staged for {year}")
 
 
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", SEEDS or ["8", "11"])
 @pytest.mark.usefixtures("plain_directory")
 def test_chain_of_jobs_equals_one_directory(job, seed):
     (job.directory / "model.py").write_text(f"{HEADER}apply_operations(years[-1]){FOOTER}")
@@ -94,7 +94,7 @@ def test_chain_of_jobs_equals_one_directory(job, seed):
         stage_files(job, generator, year + 1)
 
 
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", SEEDS or ["13", "16"])
 @pytest.mark.usefixtures("plain_directory")
 def test_chain_of_jobs_with_steps_equals_one_directory(job, seed):
     (job.directory / "model.py").write_text(HEADER + STEPS + FOOTER)

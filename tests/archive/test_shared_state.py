@@ -1,8 +1,13 @@
 """Under `job.run`, what ranks share or leave for the next step is continued exactly, or refused."""
 
+import textwrap
+
 import pytest
 
 from tests.archive.test_restart import IMPORT, OPTIONS, run_job, run_model
+from tests.harness import gated_jobs as gated
+from tests.harness.driver import JOB_NAME
+from tests.harness.model import WAIT_FOR_GATE
 from tideover import load_checkpoint
 
 pytestmark = pytest.mark.usefixtures("kernel_support")
@@ -64,3 +69,35 @@ def test_mapping_in_shared_memory_is_refused(job):
     job.write_program(setup, "field[0] += 1", step_count=2)
     run_job(job, "source", *OPTIONS, "model.py", 0)
     assert "outside the state: field" in run_model(job, *IMPORT).stderr
+
+
+def test_source_that_was_restored_is_continued(job):
+    """A restore gives the sandbox's file systems and memory files new devices and inodes."""
+    setup = """
+    window = MPI.Win.Allocate_shared(16 * (comm.rank == 0), 8, comm=comm)
+    state["shared"] = np.ndarray(2, float, window.Shared_query(0)[0])
+    mapped = np.memmap(job.output_directory / f"mapped-{comm.rank}", float, "w+", shape=64)
+    constant = np.memmap(f"/dev/shm/constant-{comm.rank}", float, "w+", shape=1)
+    log = open(path := job.output_directory / f"{comm.rank}.part", "w", buffering=1)
+    import tempfile
+    scratch = tempfile.TemporaryFile(dir="/dev/shm")
+    """
+    step = """
+    state["shared"][comm.rank] += 1
+    mapped[step] = state["shared"][comm.rank]
+    print(step, file=log)
+    if step == 1:
+        path.rename(path.with_suffix(".log"))
+    """
+    step = textwrap.dedent(step) + WAIT_FOR_GATE
+    job.write_program(setup, step, step_count=40)
+    job.start_model(*OPTIONS, *ONE_NODE, *gated.FREQUENT_CHECKPOINTS)
+    job.wait_for_step(3, "committed_step")
+    job.run_command("stop")
+    job.launcher.wait()
+    job.gates.release()
+    run_job(job, JOB_NAME, *OPTIONS, *ONE_NODE, *job.list_model_arguments())
+    job.write_program(setup, step, step_count=42)
+    expected = run_job(job, "single", *OPTIONS, *ONE_NODE, "model.py", 0)
+    options = [*OPTIONS, *ONE_NODE, "--restart-from", JOB_NAME]
+    assert run_job(job, "next", *options, "model.py", 0) == expected

@@ -24,6 +24,7 @@ from tideover.checkpoint.piece import PieceLabel, PieceReader
 from tideover.errors import ConfigurationError
 from tideover.filesystem.initial_tables import REMOVED_MODE, InitialFile
 from tideover.filesystem.inputs.records import is_below
+from tideover.filesystem.layout import Layout
 from tideover.filesystem.settings import IMPORT_DIRECTORY, FileServerSettings
 from tideover.image.records import SavedFile
 from tideover.job import records
@@ -77,9 +78,10 @@ class CheckpointImport:
             path = os.path.join(import_directory, os.fsencode(name))
             return InitialFile(path, stat.S_IFREG | 0o644, 0, upload_bytes(store, data, consume))
 
-        removed_paths = self._staged_files.removed_paths
         if not source.has_state:
-            removals = [InitialFile(path, REMOVED_MODE, 0) for path in removed_paths]
+            removals = [
+                InitialFile(path, REMOVED_MODE, 0) for path in self._staged_files.removed_paths
+            ]
             return [*self._copy_files(store, consume, self._map_path), *removals]
         files = []
         for group in range(source.job.description.group_count):
@@ -106,18 +108,26 @@ class CheckpointImport:
                 files += [
                     create_file(key.format(rank=rank), item) for key, item in contents.items()
                 ]
-        names = {f"root-{index}": new for index, (_, new) in enumerate(self._roots)}
-        description = records.ImportDescription(
-            source.commit.step,
-            names,
-            removed_paths,
-            checks_set_up=not self._is_state_only,
-            former_paths=list(map(self._map_path, self._tree.former_paths)),
-            uncertain_directories=list(map(self._map_path, self._tree.uncertain_directories)),
-        )
+        description = self._describe_import()
         files.append(create_file(records.DESCRIPTION_NAME, msgspec.msgpack.encode(description)))
         stage_path = functools.partial(self._map_path, is_staged=True)
         return [*files, *self._copy_files(store, consume, stage_path)]
+
+    def _describe_import(self) -> records.ImportDescription:
+        tree, layout = self._tree, Layout(self._settings)
+        description = records.ImportDescription(
+            self._source.commit.step,
+            {f"root-{index}": new for index, (_, new) in enumerate(self._roots)},
+            self._staged_files.removed_paths,
+            checks_set_up=not self._is_state_only,
+            former_paths=list(map(self._map_path, tree.former_paths)),
+            uncertain_directories=list(map(self._map_path, tree.uncertain_directories)),
+        )
+        for path, names, is_complete in tree.list_former_input_entries():
+            if trace := layout.trace_shared_path(own_path := self._map_path(path)):
+                description.former_names[trace[-1][0]] = sorted(names)
+            description.uncertain_directories += [own_path] * (not is_complete)
+        return description
 
     def describe_result(self) -> str:
         """Say what carries over."""

@@ -17,7 +17,13 @@ from tideover.filesystem.manifest import (
     open_inode_table,
     open_stripe_table,
 )
-from tideover.filesystem.records import ExtendedAttributes, Inode, compute_host_inode, is_private
+from tideover.filesystem.records import (
+    HOST_BIT,
+    ExtendedAttributes,
+    Inode,
+    compute_host_inode,
+    is_private,
+)
 from tideover.filesystem.tables import TableSet
 
 
@@ -70,6 +76,32 @@ class RunDirectory:
         parent, name = os.path.split(path)
         return self.inputs[parent].entries.get(name) if parent in self.inputs else None
 
+    def list_former_input_entries(self) -> Iterator[tuple[bytes, set[bytes], bool]]:
+        """Yield the recorded paths of input directories, also of those that have moved or are gone.
+
+        With it come the names at which a directory, a FIFO or a socket of the job no longer is
+        below that path, and whether those are complete.
+        """
+        pending = [(root, inode) for root in self._roots for inode in self._find_anchors(root)]
+        for path, inode in pending:
+            name_sets = self._former_names.get(inode, ())
+            names = set[bytes]().union(*name_sets)
+            is_in_place = path in self.files and self.files[path].file.inode == inode
+            for name, child in () if is_in_place else self._entries.get(inode, {}).items():
+                mode = self._records[child][1].mode if child else stat.S_IFREG
+                if not (child & HOST_BIT or stat.S_ISREG(mode) or stat.S_ISLNK(mode)):
+                    names.add(name)
+            if names and path not in self._roots:
+                yield path, names, all(len(item) < MAX_FORMER_NAME_COUNT for item in name_sets)
+            for name in self.inputs[path].entries if path in self.inputs else ():
+                child_path = os.path.join(path, name)
+                if child_path in self.inputs and child_path not in self._roots:
+                    pending.append((child_path, compute_host_inode(inode, name, False)))
+
+    def _find_anchors(self, path: bytes) -> list[int]:
+        records = self._records.items()
+        return [inode for inode, (_, item) in records if item.is_anchor and item.host_path == path]
+
     def _read_tables(self, groups: list[TableSet]) -> None:
         shards: dict[int, Shards] = {}
         for group, tables in enumerate(groups):
@@ -94,11 +126,7 @@ class RunDirectory:
                     record.mtime_ns = max(record.mtime_ns, time_ns)
 
     def _walk_root(self, root: bytes) -> Iterator[TreeFile]:
-        pending = [
-            (root, inode, record)
-            for inode, (_, record) in self._records.items()
-            if record.is_anchor and record.host_path == root
-        ]
+        pending = [(root, inode, self._records[inode][1]) for inode in self._find_anchors(root)]
         while pending:
             path, inode, directory = pending.pop()
             yield self._describe_file(path, inode, directory)

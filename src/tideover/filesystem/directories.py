@@ -153,7 +153,8 @@ class Directories:
         for name in self._names.pop(directory, ()):
             del self._entries[directory, name]
         self._change_times.pop(directory, None)
-        self._former_names.pop(directory, None)
+        if not directory & HOST_BIT:  # An extension's set-up finds the host's directory again.
+            self._former_names.pop(directory, None)
 
     async def _read_entry(self, parent: Parent, name: bytes) -> Entry | None:
         if entry := self._entries.get((parent.inode, name)):

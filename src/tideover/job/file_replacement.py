@@ -50,6 +50,7 @@ class FileReplacement:
         self._is_checked = description.checks_set_up
         self._removed_paths = _convert_paths([description.removed_paths])
         self._former_paths = _convert_paths([description.former_paths])
+        self._former_names = description.former_names
         self._uncertain_directories = _convert_paths([description.uncertain_directories])
         self._new_outputs = _convert_paths(item.new_outputs for item in reports)
         self._positioned_outputs = _convert_paths(item.positioned_outputs for item in reports)
@@ -113,6 +114,8 @@ class FileReplacement:
         """Remove what set-up has created or moved below `target`, unless `source` has it too."""
         with contextlib.suppress(PermissionError):
             parent_inode = target.stat().st_ino
+            former_names = map(os.fsdecode, self._former_names.get(parent_inode, ()))
+            self._former_paths.update(target / name for name in former_names)
             for entry in list(os.scandir(target)):
                 path, inode = target / entry.name, entry.inode()
                 if path in self._new_outputs or path in self._roots or is_private(inode):

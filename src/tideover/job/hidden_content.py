@@ -7,7 +7,6 @@ import contextlib
 import ctypes
 import io
 import mmap
-import os
 from collections.abc import Callable
 from typing import Any
 
@@ -20,6 +19,9 @@ from tideover.support import procfs
 
 _IMMUTABLE_TYPE_FLAG, _HEAP_TYPE_FLAG = 1 << 8, 1 << 9
 _POINTER_BYTES = ctypes.sizeof(ctypes.c_void_p)
+# The kernel's names of shared mappings whose pages an image has in a file. A restore keeps st_dev
+# constant, but not the devices of /proc/self/maps.
+SAVED_FILE_PREFIXES = (b"/dev/shm/", b"/memfd:", b"/dev/zero")
 STREAM_LAYERS = (io.TextIOWrapper, io.BufferedReader, io.BufferedWriter, io.BufferedRandom)
 # What pandas' indexes and arrays consist of. Their other attributes are caches that a read fills.
 _PANDAS_FIELDS = """_range _ndarray _data _mask _codes _levels _name _names _left _right _pa_array
@@ -79,11 +81,10 @@ def get_buffer(value: Any) -> Array | None:
 
 def is_job_file_memory(array: Array) -> bool:
     """Return whether `array` is in a shared mapping of a file that the file server has."""
-    address, device = get_address(array), os.stat("/").st_dev
-    return any(
-        item.start <= address < item.end and item.device == device and item.permissions[-1] == "s"
-        for item in procfs.read_mappings("self")
-    )
+    address = get_address(array)
+    item = next(item for item in procfs.read_mappings("self") if item.start <= address < item.end)
+    is_memory = item.name.startswith((*SAVED_FILE_PREFIXES, b"/SYSV"))
+    return item.permissions.endswith("s") and not is_memory
 
 
 def describe_pandas_value(value: Any, get_token: Callable[[Any], int]) -> Any:

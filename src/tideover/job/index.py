@@ -9,13 +9,13 @@ import msgspec
 import numpy as np
 
 from tideover.errors import ProgramError
+from tideover.job.hidden_content import SAVED_FILE_PREFIXES
 from tideover.job.isolation import run_in_copy
 from tideover.job.records import IndexedValue
 from tideover.state.codec import EncodedState, StateOrigins, encode_state
 from tideover.state.encoder import ActiveValueError
 from tideover.state.memory import compute_reach, get_address, pack_block
 from tideover.support import procfs
-from tideover.support.libc import create_memory_file
 
 _COMPARED_BYTES = 1 << 18
 
@@ -81,12 +81,6 @@ def _create_index(encoded: EncodedState, is_in_image: Callable[[int, int], bool]
     return index
 
 
-def _list_memory_devices() -> set[int]:
-    """Return the devices of /dev/shm, and of memory files and anonymous shared mappings."""
-    with open(create_memory_file("device"), "rb") as file:
-        return {os.stat("/dev/shm").st_dev, os.fstat(file.fileno()).st_dev}
-
-
 def _create_memory_test() -> Callable[[int, int], bool]:
     """Return a function that tells whether the image has the pages of a range of addresses.
 
@@ -94,11 +88,9 @@ def _create_memory_test() -> Callable[[int, int], bool]:
     """
     starts: list[int] = []
     ends: list[int] = []
-    memory_devices = _list_memory_devices()
     for mapping in procfs.read_mappings("self"):
         is_shared = mapping.permissions.endswith("s")
-        is_saved_file = mapping.device in memory_devices and not mapping.name.startswith(b"/SYSV")
-        if is_saved_file if is_shared else not mapping.inode:
+        if mapping.name.startswith(SAVED_FILE_PREFIXES) if is_shared else not mapping.inode:
             if ends and ends[-1] == mapping.start:
                 ends[-1] = mapping.end
             else:

@@ -110,6 +110,7 @@ class ImportDescription(msgspec.Struct):
         checks_set_up: Set-up's open files and directories must fit the source's.
         former_paths: Where the source has removed or renamed a directory, a FIFO or a socket.
         uncertain_directories: Those for which `former_paths` is incomplete.
+        former_names: Likewise by the inode of an input directory, wherever set-up has moved it.
     """
 
     step: int
@@ -118,3 +119,4 @@ class ImportDescription(msgspec.Struct):
     checks_set_up: bool = False
     former_paths: list[bytes] = []
     uncertain_directories: list[bytes] = []
+    former_names: dict[int, list[bytes]] = {}

@@ -225,8 +225,9 @@ class InputRegistry:
         return directory.entries.get(name)
 
     def list_entries(self, path: bytes) -> dict[bytes, InputEntry]:
-        """Return the recorded entries of the directory `path`."""
-        return self._find_directory(path, b"").entries if self.find_status(path) else {}
+        """Return the recorded entries of `path`, or none if the host has no such directory."""
+        is_directory = (entry := self.find_status(path)) and stat.S_ISDIR(entry.mode)
+        return self._find_directory(path, b"").entries if is_directory else {}
 
     def _wait_for_creator(self, name: str, key: str) -> bytes | None:
         """Return the record `key`, or None if this group is the first to ask, or after a timeout.
