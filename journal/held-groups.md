@@ -22,4 +22,4 @@ At first a server did not confirm that its group goes on, so a rank's first call
 
 ## The other seed
 
-Seed 30202006 is open, and costs only time. Two of three nodes get 21 s of notice during a flush of 15 s. The hold begins after that flush, too late for its copies, and the job repeats six steps although they would have fitted.
+Seed 30202006 cost only time, and is [fixed](bugs/bug-kb-20-copies-within-a-notice.md). Two of three nodes get 21 s of notice during a flush of 15 s. The hold begins after that flush, too late for its copies, and the job repeats six steps although they would have fitted.
