@@ -37,6 +37,20 @@ def test_states_of_one_kind_are_exact(feature, tmp_path):
     assert check_states([f"generated 0 {feature}"], tmp_path).restore_count > 0
 
 
+@pytest.mark.parametrize(
+    "feature", ["partly_mapped_file", "mapping_locks", "spliced_pipe", "memory_policy"]
+)
+def test_states_of_one_kind_are_exact_without_privileges(feature, tmp_path):
+    result = check_states([f"generated 0 {feature}"], tmp_path, has_user_namespace=True)
+    assert result.restore_count > 0
+
+
+@pytest.mark.parametrize("has_file_server", [False, True])
+def test_cut_waits_while_a_path_is_too_long(has_file_server, tmp_path):
+    result = check_states(["long_path"], tmp_path, has_file_server=has_file_server)
+    assert any("PATH_MAX" in reason for reason in result.retry_reasons)
+
+
 @pytest.mark.xfail(strict=True, reason="RANK-113: the kernel hides the order of drained targets")
 def test_drained_epoll_targets_keep_their_order(tmp_path):
     check_states(["drained_targets"], tmp_path)

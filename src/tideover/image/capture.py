@@ -1,9 +1,11 @@
 """Captures the frozen process trees of a group."""
 
+import errno
 import os
 import time
 from collections.abc import Callable, Mapping, Sequence
 
+from tideover.errors import RetryError
 from tideover.filesystem.references import get_inode_path, prepare_snapshot
 from tideover.image import arch, system_v
 from tideover.image.attributes import save_attributes
@@ -14,6 +16,7 @@ from tideover.image.descriptors.table import save_descriptors
 from tideover.image.directories import save_directories
 from tideover.image.files import FileTable
 from tideover.image.hierarchy import read_last_pid, save_hierarchy
+from tideover.image.mapping_locks import save_mapping_locks
 from tideover.image.mappings import AddressSpaces
 from tideover.image.page_writing import SectionTarget, SectionWriter
 from tideover.image.records import (
@@ -105,7 +108,15 @@ def inspect_trees(context: ImageContext, stopped: Mapping[int, StoppedProcess]) 
     answers = query_processes(stopped.values())
     undumpable = [process for pid, process in stopped.items() if not answers[pid].is_dumpable]
     with make_dumpable(undumpable):
-        image, mapped_paths = _describe_trees(context, stopped, answers, pages)
+        try:
+            image, mapped_paths = _describe_trees(context, stopped, answers, pages)
+        except OSError as error:
+            if error.errno != errno.ENAMETOOLONG:
+                raise
+            raise RetryError(
+                f"{os.fsdecode(error.filename)[:80]} in the sandbox leads to a file or directory"
+                " whose path has 4096 bytes or more (PATH_MAX)"
+            ) from None
     arguments = (context.saved_directories, answers, mapped_paths)
     return Capture(context, image, pages, undumpable, lambda: context.tracer.save_state(*arguments))
 
@@ -150,5 +161,6 @@ def _describe_trees(
         tracer_state=b"",
         clocks=Clocks(*map(time.clock_gettime_ns, _SAVED_CLOCKS)),
     )
+    save_mapping_locks(image)
     check_descriptor_budget(image, {item.pid: item.label for item in live_processes})
     return image, spaces.list_paths()

@@ -10,7 +10,7 @@ from msgspec import structs
 from tideover.errors import RetryError
 from tideover.image.contents import Range, open_protected_memory_source
 from tideover.image.errors import refuse_object
-from tideover.image.mapped_files import save_mapped_only_file
+from tideover.image.mapped_files import MappedOnlyFiles
 from tideover.image.memory import SAVED_FLAGS
 from tideover.image.records import AddressSpace, MemoryArea, PageRun
 from tideover.image.runtime_mappings import RuntimeMappings, overlaps_runtime_addresses
@@ -48,6 +48,7 @@ class AddressSpaces:
         self._former_mappings, context.mappings = context.mappings, {}
         self._file_indices: dict[tuple[int, int, bytes], int | None] = {}
         self._runtime_mappings = RuntimeMappings()
+        self._mapped_only_files = MappedOnlyFiles(inspection)
         self._max_mapping_count = int(procfs.read_file("/proc/sys/vm/max_map_count"))
 
     def list_paths(self) -> list[tuple[int, bytes]]:
@@ -128,7 +129,7 @@ class AddressSpaces:
                 area.file = self._file_indices[key] = inspection.files.add_mapped_file(mapping)
             if area.file is None:
                 copied_ranges = ranges[0] if ranges else []
-                area.file = save_mapped_only_file(mapping, copied_ranges, inspected, inspection)
+                area.file = self._mapped_only_files.save_file(mapping, copied_ranges, inspected)
         if ranges:
             private_ranges, area.guards = ranges
             if area.protection & mmap.PROT_READ:

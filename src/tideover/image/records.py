@@ -53,7 +53,8 @@ class SavedFile(Record, tag="saved"):
     """A file whose content is in the image.
 
     `directory` is the saved directory on whose file system it is, or None for a memory file.
-    `name` is a memory file's name or a symbolic link's target.
+    `name` is a memory file's name or a symbolic link's target. `mapping_locks` belong to
+    descriptions that only mappings keep open.
     """
 
     mode: int
@@ -64,6 +65,7 @@ class SavedFile(Record, tag="saved"):
     times_ns: tuple[int, int] | None = None
     seals: int = 0
     extended_attributes: dict[bytes, bytes] = {}
+    mapping_locks: list[FileLock] = []
 
 
 File = MountFile | HostFile | SavedFile
@@ -231,7 +233,10 @@ class AddressSpace(Record):
 
 
 class Thread(Record):
-    """`cpu_indices` are positions among the supervisor's CPUs, or None for all of them."""
+    """`cpu_indices` are positions among the supervisor's CPUs, or None for all of them.
+
+    `memory_policy` has the mode and the nodes of set_mempolicy(2), unless it is the supervisor's.
+    """
 
     tid: int
     context: ThreadContext
@@ -246,6 +251,7 @@ class Thread(Record):
     nice_increment: int
     scheduling_policy: int
     cpu_indices: list[int] | None
+    memory_policy: bytes = b""
 
 
 class PosixTimer(Record):

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import functools
 import os
 import struct
 
@@ -12,8 +13,9 @@ from tideover.image import arch
 from tideover.image.errors import refuse_object
 from tideover.image.records import Thread
 from tideover.image.state import InspectedProcess, Restoration
-from tideover.support.libc import Call, call_kernel
+from tideover.support.libc import Call, call_kernel, get_address
 from tideover.tracing.affinity import HiddenAffinities
+from tideover.tracing.queries import MAX_NODE_COUNT, MODE_BYTES, POLICY_BYTES
 from tideover.tracing.stopped import StoppedThread
 
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_TIMERSLACK = 1, 15, 29
@@ -64,7 +66,16 @@ def _save_thread(
         os.getpriority(os.PRIO_PROCESS, tid) - os.getpriority(os.PRIO_PROCESS, 0),
         policy,
         cpu_indices if 0 < len(cpu_indices) < len(node_cpus) else None,
+        b"" if answers.memory_policy == _read_own_memory_policy() else answers.memory_policy,
     )
+
+
+@functools.cache
+def _read_own_memory_policy() -> bytes:
+    address = get_address(policy := bytearray(POLICY_BYTES))
+    with contextlib.suppress(OSError):  # The kernel has no NUMA, or a container forbids the call.
+        call_kernel(Call.GET_MEMPOLICY, address, address + MODE_BYTES, MAX_NODE_COUNT, 0, 0)
+    return bytes(policy)
 
 
 def restore_thread(thread: StoppedThread, saved: Thread, restoration: Restoration) -> None:
@@ -84,6 +95,9 @@ def restore_thread(thread: StoppedThread, saved: Thread, restoration: Restoratio
         batch.add_call(Call.RSEQ, rseq_address, rseq_bytes, 0, rseq_signature)
     # The filter of this node's container may forbid a flag.
     batch.add_optional_call(Call.PERSONALITY, saved.personality)
+    if policy := saved.memory_policy:  # This node may lack its NUMA nodes.
+        mode = int.from_bytes(policy[:MODE_BYTES], "little")
+        batch.add_optional_call(Call.SET_MEMPOLICY, mode, policy[MODE_BYTES:], MAX_NODE_COUNT + 1)
     _restore_scheduling(saved)
     template = thread.get_extended_state()
     state = arch.convert_extended_state(

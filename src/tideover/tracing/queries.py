@@ -41,6 +41,8 @@ _PR_GET_THP_DISABLE, _QUERY_PERSONALITY = 42, 0xFFFF_FFFF
 # The commands of membarrier(2) that fail until the process registers, and the registrations.
 BARRIER_REGISTRATIONS = {1 << 3: 1 << 4, 1 << 5: 1 << 6, 1 << 7: 1 << 8}
 _USAGE_BYTES, _TIMER_BYTES, _TIME_BYTES = 144, 32, 16
+MODE_BYTES, MAX_NODE_COUNT = 8, 1024  # Of a memory policy.
+POLICY_BYTES = MODE_BYTES + MAX_NODE_COUNT // 8
 _OUTPUT = struct.Struct("3q")
 # The outputs follow the batch's data: the buffer, then the descriptors, mappings and ranges.
 _BUFFER_ADDRESS = DATA_ADDRESS + BUFFER_BYTES
@@ -49,7 +51,10 @@ _OUTPUT_ADDRESSES = [_BUFFER_ADDRESS + 2 * BUFFER_BYTES + item * _OUTPUT_BYTES f
 
 
 class ThreadAnswers(NamedTuple):
-    """`alternate_stack`, `usage` and `cpu_time` are a stack_t, a rusage and a timespec."""
+    """`alternate_stack`, `usage` and `cpu_time` are a stack_t, a rusage and a timespec.
+
+    `memory_policy` has the outputs of get_mempolicy(2), which stay zero if that is unavailable.
+    """
 
     name: bytes
     alternate_stack: bytes
@@ -59,6 +64,7 @@ class ThreadAnswers(NamedTuple):
     robust_list_bytes: int
     usage: bytes
     cpu_time: bytes
+    memory_policy: bytes
     personality: int
     timer_slack_ns: int
 
@@ -124,6 +130,8 @@ def _create_thread_query() -> _Query:
     add_call(Call.GET_ROBUST_LIST, 0, add_output("Q"), add_output("Q"))
     add_call(Call.GETRUSAGE, resource.RUSAGE_THREAD, add_output(f"{_USAGE_BYTES}s"))
     add_call(Call.CLOCK_GETTIME, time.CLOCK_THREAD_CPUTIME_ID, add_output(f"{_TIME_BYTES}s"))
+    address = add_output(f"{POLICY_BYTES}s")
+    query.batch.add_optional_call(Call.GET_MEMPOLICY, address, address + MODE_BYTES, MAX_NODE_COUNT)
     return query
 
 
@@ -180,6 +188,8 @@ def query_processes(processes: Collection[StoppedProcess]) -> dict[int, ProcessA
         for tid, thread in process.threads.items():
             batch = batches[thread]
             required_results = batch.results[: -_LAST_RESULT_COUNT if tid == process.pid else None]
+            for index in batch.optional_indices:
+                required_results[index] = 0
             if (result := min(required_results)) < 0:
                 raise OSError(-result, f"a query of thread {tid} failed: {os.strerror(-result)}")
             outputs = _THREAD_QUERY.layout.unpack_from(batch.data)

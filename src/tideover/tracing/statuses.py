@@ -55,6 +55,17 @@ class StatusQueue:
             self.entries.append(entry)
         return entry
 
+    def peek_stop_code(self, tid: int) -> int:
+        """Return the bits from 8 on of the status of `tid`, if it has an unhandled stop, or 0."""
+        for other_tid, status in self.entries:
+            if other_tid == tid and os.WIFSTOPPED(status):
+                return status >> 8
+        try:
+            result = os.waitid(os.P_PID, tid, WAIT_ALL | os.WSTOPPED | os.WNOHANG | os.WNOWAIT)
+        except ChildProcessError:
+            return 0
+        return 0 if result is None else result.si_status
+
     def is_unreaped(self, tid: int) -> bool:
         """Return whether `tid` is a child or tracee that still has a status to report."""
         try:

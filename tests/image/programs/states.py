@@ -24,10 +24,12 @@ from steps import (
 )
 
 PAGE_BYTES, READ_WRITE = mmap.PAGESIZE, mmap.PROT_READ | mmap.PROT_WRITE
+MADV_POPULATE_READ, FLOCK = 22, struct.Struct("hhqqi4x")
 MAP_FIXED_NOREPLACE = 0x100000
 PRIVATE_MEMORY = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
 FIXED_MEMORY = PRIVATE_MEMORY | 0x10  # MAP_FIXED
 IPC_CREAT, IPC_STAT, GETPID, GETVAL, SETVAL, SHM_NORESERVE = 0o1000, 2, 11, 12, 16, 0o10000
+SET_MEMPOLICY, GET_MEMPOLICY = (238, 239) if os.uname().machine == "x86_64" else (237, 236)
 FIRST_ADDRESS = 0x1000_0000_0000  # Each generated mapping has a gap on both sides.
 libc.mmap.restype = libc.mremap.restype = libc.shmat.restype = ctypes.c_long
 libc.mmap.argtypes = [ctypes.c_long] * 6
@@ -218,6 +220,71 @@ class State:
 
         self.probes.append(read_semaphores)
 
+    def add_partly_mapped_file(self):
+        page_count = self.random.choice((2, 3, 70))
+        descriptor = create_unlinked_file(self.random.random() < 0.5)
+        size = os.write(descriptor, self.random.randbytes(page_count * PAGE_BYTES))
+        address = self.map_memory(PAGE_BYTES, mmap.MAP_SHARED, descriptor)
+        os.close(descriptor)
+
+        def read_further_pages():
+            check_result(libc.mremap(address, PAGE_BYTES, size + PAGE_BYTES, 0))
+            digest = compute_digest(ctypes.string_at(address, size))
+            ctypes.memset(address + self.random.randrange(size), 1, 1)
+            has_page = not libc.madvise(address + size, PAGE_BYTES, MADV_POPULATE_READ)
+            check_result(libc.mremap(address, size + PAGE_BYTES, PAGE_BYTES, 0))
+            return digest, has_page
+
+        self.probes.append(read_further_pages)
+
+    def add_mapping_locks(self):
+        descriptor, path = tempfile.mkstemp(dir="/dev/shm")
+        os.write(descriptor, b"data")
+        fcntl.flock(descriptor, self.random.choice((fcntl.LOCK_SH, fcntl.LOCK_EX)))
+        for start in self.random.sample(range(0, 8, 2), 2):
+            lock_type = self.random.choice((fcntl.F_RDLCK, fcntl.F_WRLCK))
+            fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, FLOCK.pack(lock_type, 0, start, 1, 0))
+        self.map_memory(PAGE_BYTES, mmap.MAP_SHARED, descriptor)
+        os.close(descriptor)
+
+        def test_locks():
+            with open(path, "r+b") as file:
+                requests = (FLOCK.pack(fcntl.F_WRLCK, 0, start, 1, 0) for start in range(8))
+                replies = [FLOCK.unpack(fcntl.fcntl(file, fcntl.F_OFD_GETLK, r)) for r in requests]
+                operations = (fcntl.LOCK_SH, fcntl.LOCK_EX)
+                return replies, [libc.flock(file.fileno(), o | fcntl.LOCK_NB) for o in operations]
+
+        self.probes.append(test_locks)
+
+    def add_spliced_pipe(self):
+        reader, writer = os.pipe()
+        sender, receiver = socket.socketpair()
+        os.set_blocking(reader, False)
+        receiver.setblocking(False)
+
+        def refill_pipe():
+            data = b""
+            for descriptor in (reader, receiver.fileno()):  # The socket keeps what has not fitted.
+                with contextlib.suppress(BlockingIOError):
+                    data += os.read(descriptor, 1 << 20)
+            for _ in range(self.random.choice((3, 4))):
+                sender.sendall(self.random.randbytes(30000))
+                with contextlib.suppress(BlockingIOError):
+                    os.splice(receiver.fileno(), writer, 30000, flags=os.SPLICE_F_NONBLOCK)
+            return len(data), compute_digest(data)
+
+        self.probes.append(refill_pipe)
+
+    def add_memory_policy(self):
+        mode, nodes = ctypes.c_int(), ctypes.c_buffer(128)
+        libc.syscall(SET_MEMPOLICY, self.random.randrange(1, 4), struct.pack("q", 1), 64)
+
+        def read_memory_policy():
+            libc.syscall(GET_MEMPOLICY, ctypes.byref(mode), nodes, 1024, None, None)
+            return mode.value, nodes.value
+
+        self.probes.append(read_memory_policy)
+
     def add_kernel_views(self):
         def list_mappings():
             lines = Path("/proc/self/maps").read_text().splitlines()
@@ -247,6 +314,7 @@ class State:
 FEATURES = (
     *("protected_part", "unlinked_mapping", "shared_mappings"),
     *("descriptors", "epoll", "semaphores"),
+    *("partly_mapped_file", "mapping_locks", "spliced_pipe", "memory_policy"),
 )
 
 
@@ -318,6 +386,20 @@ def run_drained_targets():
     for counter in reversed(counters):
         os.eventfd_write(counter, 1)
     record_values(poller.poll(0))
+
+
+def run_long_path():
+    """Keep a directory open whose path exceeds PATH_MAX, for one step."""
+    descriptors = [os.open(tempfile.mkdtemp(), os.O_RDONLY)]
+    for _ in range(20):
+        os.mkdir("d" * 250, dir_fd=descriptors[-1])
+        descriptors.append(os.open("d" * 250, os.O_RDONLY, dir_fd=descriptors[-1]))
+    list(iterate_steps(2))
+    while len(descriptors) > 1:
+        os.close(descriptors.pop())
+        os.rmdir("d" * 250, dir_fd=descriptors[-1])
+    for _ in iterate_steps(2):
+        record_values(os.listdir(descriptors[0]))
 
 
 def run_fixed_mapping(address):
