@@ -100,3 +100,14 @@ def test_keep_interval_spaces_the_earlier_checkpoints():
         record = msgspec.structs.replace(record, observed_seconds=10.0 * step)
         record = record.with_commit(create_commit(step, "store"), KeepPolicy(5, 30.0))
     assert [item.step for item in record.earlier] == [9, 6, 3]
+
+
+def test_new_keep_count_without_an_interval_keeps_the_interval():
+    """OPS-220."""
+    record = Record(index=0, kind="job")
+    for step in range(12):
+        record = msgspec.structs.replace(record, observed_seconds=10.0 * step)
+        keep = KeepPolicy(5, 30.0) if step < 6 else KeepPolicy(6)
+        record = record.with_commit(create_commit(step, "store"), keep)
+    assert record.keep == KeepPolicy(6, 30.0)
+    assert [item.step for item in record.earlier] == [9, 6, 3, 0]

@@ -46,6 +46,7 @@ def clean_job(
 ) -> None:
     """Delete what a finished job no longer needs. Its output, final state and logs stay."""
     from tideover.protocol.records import SANDBOX_KEY
+    from tideover.store.deletions import delete_job_objects
     from tideover.store.rank_logs import list_expired_directories
     from tideover.store.retention import list_obsolete_directories
 
@@ -88,7 +89,7 @@ def clean_job(
         print(f"{verb} {chunk_count} of {job_name}/chunks/, which no kept checkpoint needs")
     for directory in directories:
         if not is_dry_run:
-            client.store.delete_prefix(directory)
+            delete_job_objects(client.store, job_id, [f"{directory}/"])
         print(f"{verb} {job_name}/{directory}/")
     if tail.outcome and incomplete_writes:
         if not is_dry_run:
@@ -130,18 +131,17 @@ def _find_released_chunks(client: "JobClient", tail: "Record") -> set[str]:
 
 def _delete_chunks(client: "JobClient", needed_digests: set[str], is_dry_run: bool) -> int:
     """Return the number of chunks that do not stay."""
-    from tideover.filesystem.publication.manifests import map_in_threads
+    from tideover.store.deletions import delete_job_objects
 
     keys = set(client.store.list_keys("chunks")) - {f"chunks/{item}" for item in needed_digests}
     if not is_dry_run:
-        with client.store.batch_writes() as store:
-            map_in_threads(store.delete, keys)
+        delete_job_objects(client.store, client.job.job_id, sorted(keys))
     return len(keys)
 
 
 def _delete_job(location: str, job_name: str, token_file: Path | None, *, is_dry_run: bool) -> None:
     from tideover.admin.liveness import is_job_running
-    from tideover.launcher.deletion import discard_job, get_deletion_silence
+    from tideover.launcher.deletion import check_no_nested_job, discard_job, get_deletion_silence
     from tideover.launcher.job_lock import lock_job
     from tideover.store.commit_log import CommitLog
     from tideover.store.location import open_store
@@ -157,5 +157,7 @@ def _delete_job(location: str, job_name: str, token_file: Path | None, *, is_dry
             raise ConfigurationError(
                 f"the job {job_name!r} is running; nothing was changed. Run `tideover stop` first."
             )
-        if not is_dry_run:
+        if is_dry_run:
+            check_no_nested_job(store)
+        else:
             discard_job(store, log, lock)

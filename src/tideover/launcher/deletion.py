@@ -11,6 +11,7 @@ from tideover.launcher.job_lock import JobLock, get_lease_prefix
 from tideover.protocol.records import FORMAT_VERSION, JobDescription
 from tideover.store.base import Store, StoreFullError
 from tideover.store.commit_log import JOB_KEY, LOG_PREFIX, CommitLog
+from tideover.store.deletions import check_job_id, delete_job_objects, list_nested_jobs
 from tideover.store.output_access import OUTPUT_DIRECTORY_NAME
 
 LAUNCHED_NODE_ID = re.compile(r"node-([0-9]+)")
@@ -31,6 +32,16 @@ def _was_launcher_killed(store: Store, lock: JobLock | None) -> bool:
     return bool(is_launched and lock and lock.has_killed_predecessor(store))
 
 
+def discard_leftovers(store: Store) -> None:
+    """Delete what earlier jobs have left. Raise `ConfigurationError` if a job exists."""
+    keys = list_leftover_keys(store)
+    check_output_directory(store)
+    store.check_access()
+    _delete_incomplete_writes(store, None)
+    delete_job_objects(store, None, keys)
+    store.delete_old_versions("")
+
+
 def discard_job(store: Store, log: CommitLog | None = None, lock: JobLock | None = None) -> None:
     """Delete the job that `log` has read, under its lease. An interrupted deletion can be repeated.
 
@@ -38,21 +49,37 @@ def discard_job(store: Store, log: CommitLog | None = None, lock: JobLock | None
     object that does not have the job's id in its key.
 
     Raises:
-        ConfigurationError: Another process has the lease, or has replaced the job.
+        ConfigurationError: Another process has the lease, or has replaced the job. Or the job's
+            directory holds another job.
     """
     log = log or CommitLog(store, accepts_deleted=True)
-    leftover_keys = list_leftover_keys(store)
+    if (job := log.read_job()) is None:
+        discard_leftovers(store)
+        return
     check_output_directory(store)
-    if (job := log.read_job()) and _is_full(store, job):
+    check_no_nested_job(store)
+    if _is_full(store, job):
         _make_room(store, log, job, lock)
     store.check_access()
-    if job := log.read_job():
-        _delete_objects(store, log, job, lock)
-    else:
-        store.delete_incomplete_writes(store.list_incomplete_writes())
-        for key in leftover_keys:
-            store.delete(key)
+    _delete_objects(store, log, log.read_job() or job, lock)
     store.delete_old_versions("")
+
+
+def check_no_nested_job(store: Store) -> None:
+    """Raise `ConfigurationError` if another job's store is below the job's directory."""
+    if directories := list_nested_jobs(store, store.list_keys("")):
+        raise ConfigurationError(
+            f"the job's directory holds another job in {directories[0]!r}, which its deletion "
+            "would delete too; nothing was changed. Move that job's store or delete that job "
+            "first, or choose another --job."
+        )
+
+
+def _delete_incomplete_writes(store: Store, job_id: str | None) -> None:
+    """The names are unique, so one that was listed before the check is not a later job's."""
+    names = store.list_incomplete_writes()
+    check_job_id(store, job_id)
+    store.delete_incomplete_writes(names)
 
 
 def _is_full(store: Store, job: JobDescription) -> bool:
@@ -77,11 +104,13 @@ def _make_room(store: Store, log: CommitLog, job: JobDescription, lock: JobLock 
             "the store is full, so the job may be running although it is silent; nothing was "
             "changed. Free some room first, for example with `tideover clean --logs-older-than 0s`."
         )
-    store.delete_incomplete_writes(store.list_incomplete_writes())
+    _delete_incomplete_writes(store, job.job_id)
     prefixes = [f"rank-logs/{job.job_id}", f"checkpoints/{job.job_id}", "chunks"]
     for prefix in [*prefixes, *([OUTPUT_DIRECTORY_NAME] if job.is_deleted else [])]:
-        log.read_job()
-        store.delete_prefix(prefix)
+        if job.job_id in prefix:
+            store.delete_prefix(prefix)
+        else:
+            delete_job_objects(store, job.job_id, [f"{prefix}/"])
         store.delete_old_versions(prefix)
         if not _is_full(store, job):
             return
@@ -98,19 +127,14 @@ def _delete_objects(
         lock.hold_lease(store)
     log.replace_job(replace(job, format_version=FORMAT_VERSION, is_deleted=True))
     # No guard of a publisher passes from now on, and this fences those that have passed.
-    store.delete_incomplete_writes(store.list_incomplete_writes())
+    _delete_incomplete_writes(store, job.job_id)
     last_prefixes = (f"{LOG_PREFIX}{job.job_id}/", f"{get_lease_prefix(job.job_id)}/")
-    # Each `read_job` raises if a successor completed the deletion while this process was suspended.
     for directory in store.list_directories(""):
         if not any(prefix.startswith(f"{directory}/") for prefix in last_prefixes):
-            log.read_job()
-            store.delete_prefix(directory)
-    for key in store.list_keys(""):
-        if key != JOB_KEY and not key.startswith(last_prefixes):
-            log.read_job()
-            store.delete(key)
-    log.read_job()
-    store.delete(JOB_KEY)
+            delete_job_objects(store, job.job_id, [f"{directory}/"])
+    keys = [key for key in store.list_keys("") if not key.startswith(last_prefixes)]
+    delete_job_objects(store, job.job_id, [key for key in keys if key != JOB_KEY])
+    delete_job_objects(store, job.job_id, [JOB_KEY])
     if lock:
         lock.release_lease()
     for prefix in last_prefixes:

@@ -17,7 +17,7 @@ from tideover.agent.startup.upgrade import upgrade_job
 from tideover.archive.released.jobs import is_released_job
 from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.filesystem.inputs.changes import list_changed_inputs
-from tideover.launcher.deletion import discard_job, get_deletion_silence
+from tideover.launcher.deletion import discard_job, discard_leftovers, get_deletion_silence
 from tideover.launcher.event_recorder import LAST_NODE_KEY, get_subject_id, list_node_indices
 from tideover.launcher.job_lock import JobLock, JobRunningError, create_running_error, lock_job
 from tideover.launcher.settings import ClusterSettings
@@ -49,7 +49,10 @@ def prepare_job(settings: ClusterSettings, lock: JobLock | None = None) -> tuple
     if settings.is_fresh:
         if previous is None and previous_log.read_job():
             raise create_running_error(node.store_location, node.job_name)
-        discard_job(store, previous_log, lock)
+        if previous is None:
+            discard_leftovers(store)
+        else:
+            discard_job(store, previous_log, lock)
     proposed = upgrade_job(store, proposed, node, lease_seconds=0)
     job = raise_format_version(store, register_job(store, proposed, node), node.token)
     if lock:

@@ -272,7 +272,12 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         )
 
     def with_commit(self, commit: Commit, keep: KeepPolicy | None = None) -> "Record":
-        """Return the next record, which adds `commit` and retires what it supersedes."""
+        """Return the next record, which adds `commit` and retires what it supersedes.
+
+        A `keep` without an interval changes only the count of the job's policy.
+        """
+        if keep and self.keep and not keep.interval_seconds:
+            keep = replace(self.keep, count=keep.count)
         others = [other for other in self.commits if other.checkpoint_id != commit.checkpoint_id]
         newest, *older = sorted([commit, *others], key=lambda item: item.order, reverse=True)
         candidates = [newest] + [item for item in older if item.level == "store"]

@@ -2,7 +2,7 @@
 
 import math
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 
 from tideover.errors import ConfigurationError, StoreError
@@ -125,6 +125,28 @@ class Store(ABC):
     @abstractmethod
     def delete_incomplete_writes(self, names: Iterable[str]) -> None:
         """Delete staged data. A write that is still in progress then fails."""
+
+    def delete_guarded(
+        self, keys: Sequence[str], guard: Callable[[], None], job_id: str | None
+    ) -> None:
+        """Delete `keys` unless `guard` raises. One that ends in `/` stands for all below it.
+
+        A caller that is suspended after `guard` returned deletes nothing after `fence_deletions`.
+        `guard` checks that the store holds the job `job_id`, which a server does in its place.
+
+        This version has no fence for the one request that follows a call of `guard`. The back ends
+        use it only if the store has no room or no support for theirs.
+        """
+        for key in self.expand_prefixes(keys):
+            guard()
+            self.delete(key)
+
+    def fence_deletions(self) -> None:  # noqa: B027
+        """Invalidate every `delete_guarded` whose guard has passed, until it passes again."""
+
+    def expand_prefixes(self, keys: Iterable[str]) -> list[str]:
+        """Return `keys`, with the keys below each one that ends in `/` in its place."""
+        return [item for key in keys for item in (self.list_keys(key) if key[-1] == "/" else [key])]
 
     def delete_old_versions(self, prefix: str) -> None:  # noqa: B027
         """Free what a versioned bucket still keeps below `prefix`, after a failure or a crash."""

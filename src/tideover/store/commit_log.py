@@ -1,5 +1,8 @@
 """The commit log: numbered, immutable JSON records, each written with create-if-absent."""
 
+import contextlib
+from collections.abc import Iterator
+
 import msgspec
 import xxhash
 
@@ -30,6 +33,24 @@ class _FirstRecord(msgspec.Struct):
     job: _JobVersion
 
 
+def is_job_record(data: bytes) -> bool:
+    """Return whether `data` is the record 0 of a job of any version."""
+    try:
+        msgspec.json.decode(data, type=_FirstRecord)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return False
+    return True
+
+
+@contextlib.contextmanager
+def fence_previous_job(store: Store) -> Iterator[None]:
+    """Surround the creation of record 0, so that no suspended command can change the new job."""
+    store.fence_guarded_writes()
+    store.fence_deletions()
+    yield
+    store.fence_deletions()  # Those of leftovers, whose guard has found no job in the meantime.
+
+
 class CommitLog:
     """Reads and appends records. Slots are filled in order and never emptied.
 
@@ -50,11 +71,12 @@ class CommitLog:
         After a `StoreError` the append may still take effect. Call again with the same record.
         """
         key, data = self._get_key(record.index), encode_with_checksum(record)
-        return repeat_failed_read(
-            self._store,
-            lambda: self._decode(record.index, self._store.create(key, data)),
-            _READ_ERRORS,
-        )
+        with contextlib.nullcontext() if record.index else fence_previous_job(self._store):
+            return repeat_failed_read(
+                self._store,
+                lambda: self._decode(record.index, self._store.create(key, data)),
+                _READ_ERRORS,
+            )
 
     def read(self, index: int) -> Record | None:
         """Return the record in slot `index`, if any."""
@@ -76,7 +98,12 @@ class CommitLog:
     def replace_job(self, job: JobDescription) -> None:
         """Rewrite record 0, to mark an upgrade of the format or the start of a deletion."""
         self.read(0)
-        self._store.put(JOB_KEY, encode_with_checksum(Record(index=0, kind="job", job=job)))
+        data = encode_with_checksum(Record(index=0, kind="job", job=job))
+        if not job.is_deleted:
+            self._store.put(JOB_KEY, data)
+        elif not self._store.put_guarded(JOB_KEY, [data], lambda: self.read(0) is not None):
+            self.read(0)
+            raise JobDeletedError("another process is deleting the job; repeat the command")
 
     def read_tail(self) -> Record | None:
         """Return the last record, found by exponential search from the last one seen."""

@@ -8,13 +8,13 @@ NFS and Lustre too.
 import errno
 import os
 import stat
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from io import FileIO
 from pathlib import Path
 
 from tideover.errors import StoreError
-from tideover.store.base import Bytes, RejectedRequestError, Store
+from tideover.store.base import Bytes, RejectedRequestError, Store, StoreFullError
 from tideover.store.keys import (
     STAGING_DIRECTORY_NAME,
     InvalidKeyError,
@@ -30,6 +30,8 @@ from tideover.store.output_access import (
 )
 from tideover.store.staging import (
     DIRECTORY_MODE,
+    DeletionFencedError,
+    StagedDeletion,
     StagedFile,
     StagingDirectory,
     create_directory,
@@ -204,8 +206,30 @@ class DirectoryStore(Store):
     def delete_prefix(self, prefix: str) -> None:
         path = self.get_prefix_path(prefix)
         with translate_os_errors("delete", path):
-            self._delete_contents(path)
+            self._delete_contents(path, lambda item: item.unlink(missing_ok=True))
             self._remove_empty_directories(path)
+
+    def delete_guarded(
+        self, keys: Sequence[str], guard: Callable[[], None], job_id: str | None
+    ) -> None:
+        self.check_root()
+        while True:
+            try:
+                # The directory exists before the guard runs, so any later fence finds it.
+                with StagedDeletion(self.staging_directory.path) as deletion:
+                    guard()
+                    with self.batch_writes() as batch:
+                        assert isinstance(batch, DirectoryStore)
+                        batch._delete_keys(keys, deletion.delete_file)
+                return
+            except DeletionFencedError:
+                continue
+            except StoreFullError:
+                return super().delete_guarded(keys, guard, job_id)
+
+    def fence_deletions(self) -> None:
+        with translate_os_errors("fence the deletions in", self.root):
+            self.staging_directory.remove_deletions()
 
     def list_incomplete_writes(self) -> list[str]:
         return sorted(self.list_entries(self.staging_directory.path)[1])
@@ -365,12 +389,22 @@ class DirectoryStore(Store):
                 sync_path(ancestor)
         sync_path(self.root)
 
-    def _delete_contents(self, directory: Path) -> None:
+    def _delete_keys(self, keys: Sequence[str], delete_file: Callable[[Path], None]) -> None:
+        for key in keys:
+            path = self._get_path(key.removesuffix("/"))
+            with translate_os_errors("delete", path):
+                if key.endswith("/"):
+                    self._delete_contents(path, delete_file)
+                elif not path.is_dir():
+                    delete_file(path)
+                self._remove_empty_directories(path if key.endswith("/") else path.parent)
+
+    def _delete_contents(self, directory: Path, delete_file: Callable[[Path], None]) -> None:
         directory_names, file_names = self.list_entries(directory, includes_links=True)
         for name in file_names:
-            (directory / name).unlink(missing_ok=True)
+            delete_file(directory / name)
         for name in directory_names:
-            self._delete_contents(directory / name)
+            self._delete_contents(directory / name, delete_file)
             _remove_if_empty(directory / name)
 
     def _remove_empty_directories(self, directory: Path) -> None:

@@ -16,6 +16,9 @@ CONCURRENT_PART_COUNT = 4
 CREATE_JOB_KEY = f"{STAGING_DIRECTORY_NAME}/create-job"
 """A write to this key makes the file server create the job's directory."""
 
+DELETE_OBJECTS_KEY = f"{STAGING_DIRECTORY_NAME}/delete-objects"
+"""A write of `[job_id, keys]` to this key makes the file server call `delete_job_objects`."""
+
 
 @dataclass(frozen=True)
 class S3Settings:

@@ -24,6 +24,7 @@ FILE_MODE = 0o600
 ABANDONED_AFTER_SECONDS = 3600
 _CLEANUP_INTERVAL_SECONDS = 600
 GUARDED_PREFIX = "guarded-"
+DELETION_PREFIX = "deletion-"
 _REJECTION_ERRNOS = (errno.EACCES, errno.EEXIST, errno.ENOTDIR, errno.EPERM, errno.EROFS)
 
 
@@ -164,6 +165,41 @@ class StagedFile:
             os.close(descriptor)
 
 
+class DeletionFencedError(Exception):
+    """A fence has removed the directory of a `StagedDeletion`."""
+
+
+class StagedDeletion:
+    """Deletes each file by a rename into a unique directory, which fails after a fence."""
+
+    def __init__(self, staging_path: Path) -> None:
+        self._path = staging_path / f"{DELETION_PREFIX}{uuid.uuid4().hex}"
+        with translate_os_errors("create a directory in", staging_path):
+            staging_path.mkdir(DIRECTORY_MODE, exist_ok=True)
+            self._path.mkdir(DIRECTORY_MODE)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        shutil.rmtree(self._path, ignore_errors=True)
+
+    def delete_file(self, path: Path) -> None:
+        """Delete `path` if it exists, or raise `DeletionFencedError`."""
+        try:
+            os.rename(path, self._path / "file")
+        except (FileNotFoundError, NotADirectoryError):
+            # A call of `stat` could be answered from the cache of NFS.
+            if self._path.name not in os.listdir(self._path.parent):
+                raise DeletionFencedError from None
+        except OSError as error:
+            if error.errno != errno.ESTALE:
+                raise
+            raise DeletionFencedError from None
+        with suppress(FileNotFoundError):
+            os.unlink(self._path / "file")
+
+
 class StagingDirectory:
     """The hidden directory under a store's root that holds incomplete writes."""
 
@@ -193,6 +229,14 @@ class StagingDirectory:
             for name in os.listdir(self.path):
                 if is_fenced(name, output_id):
                     (self.path / name).unlink(missing_ok=True)
+
+    def remove_deletions(self) -> None:
+        """Remove the directory of each `StagedDeletion`."""
+        for name in os.listdir(self.path) if self.path.is_dir() else ():
+            if name.startswith(DELETION_PREFIX):
+                with suppress(FileNotFoundError):
+                    os.rename(self.path / name, fenced_path := self.path / f"fenced-{name}")
+                    shutil.rmtree(fenced_path, ignore_errors=True)
 
     def _remove_older_entries(self, timestamp: float) -> None:
         for entry in list(os.scandir(self.path)):

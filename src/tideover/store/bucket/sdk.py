@@ -61,6 +61,18 @@ class RequestFailure(Exception):
         self.code = code
 
 
+@dataclass
+class PresignedRequest:
+    """A parameter of `SdkClient.call`, whose `url` replaces the request's own and its signature.
+
+    Attributes:
+        unanswered_count: The attempts without a response, which the service may still receive.
+    """
+
+    url: str
+    unanswered_count: int = 0
+
+
 class _BodyReader(io.RawIOBase):
     """Returns views of whole blocks, since each copy and each small read competes for the GIL.
 
@@ -118,6 +130,14 @@ class SdkClient:
                     raise
             time.sleep(random.SystemRandom().uniform(0, backoff_seconds))
             backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
+
+    def presign_deletion(self, path: str, lifetime_seconds: int) -> PresignedRequest:
+        """Return a request of `delete_object` that the service refuses after `lifetime_seconds`."""
+        parameters = {"Bucket": self._bucket, "Key": path}
+        url = self._get_client().generate_presigned_url(
+            "delete_object", parameters, lifetime_seconds
+        )
+        return PresignedRequest(url)
 
     def _send(self, operation: str, parameters: dict[str, Any]) -> Any:
         from botocore.exceptions import ClientError
@@ -179,6 +199,7 @@ class SdkClient:
         )
         client.meta.events.register("after-call.s3.ListObjectsV2", _check_listing)
         client.meta.events.register("before-call.s3", _forbid_redirect)
+        _register_presigned_requests(client)
         if self._limits.has_rate_limit:
             _register_rate_limiter(client)
         return client
@@ -203,6 +224,33 @@ def _check_listing(http_response: Any, **_: object) -> None:
     """botocore and obstore both parse an empty body, or another document, as an empty listing."""
     if http_response.status_code < 300 and not _LISTING_START.match(http_response.content):
         raise RequestFailure(f"the response is not a listing: {http_response.content[:200]!r}")
+
+
+def _register_presigned_requests(client: Any) -> None:
+    from botocore import UNSIGNED
+
+    name = PresignedRequest.__name__
+
+    def take_request(params: dict[str, Any], context: dict[str, Any], **_: object) -> None:
+        context[name] = params.pop(name, None)
+
+    def replace_url(params: dict[str, Any], context: dict[str, Any], **_: object) -> None:
+        if request := context.get(name):
+            params["url"] = request.url
+            request.unanswered_count += 1
+
+    def choose_signer(context: dict[str, Any], **_: object) -> object:
+        return UNSIGNED if context.get(name) else None
+
+    def count_response(context: dict[str, Any], **_: object) -> None:
+        if request := context.get(name):
+            request.unanswered_count -= 1
+
+    events = client.meta.events
+    events.register("provide-client-params.s3.DeleteObject", take_request)
+    events.register("before-call.s3.DeleteObject", replace_url)
+    events.register_first("choose-signer.s3.DeleteObject", choose_signer)
+    events.register("after-call.s3.DeleteObject", count_response)
 
 
 def _register_rate_limiter(client: Any) -> None:

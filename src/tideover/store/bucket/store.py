@@ -8,7 +8,7 @@ uploads below a prefix.
 import itertools
 import math
 import uuid
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from typing import Any
@@ -16,8 +16,9 @@ from typing import Any
 import msgspec
 
 from tideover.errors import ConfigurationError, StoreError
-from tideover.store.base import Bytes, RejectedRequestError
+from tideover.store.base import Bytes, RejectedRequestError, StoreFullError
 from tideover.store.bucket.credentials import Credentials
+from tideover.store.bucket.deletions import BATCH_SIZE, ExpiringDeletions
 from tideover.store.bucket.sdk import RequestFailure, SdkClient, SdkLimits
 from tideover.store.bucket.uploads import MultipartUpload
 from tideover.store.bucket.versions import VersionPruner
@@ -31,7 +32,7 @@ from tideover.store.s3 import (
     split_into_chunks,
 )
 from tideover.store.s3_settings import PART_SIZE, SMALL_OBJECT_SIZE, S3Settings
-from tideover.store.staging import create_guarded_name
+from tideover.store.staging import DELETION_PREFIX, create_guarded_name
 
 MAX_PART_COUNT = 10_000
 MAX_PATH_BYTES = 1024
@@ -86,6 +87,11 @@ class BucketStore(S3Store):
         }
         self._may_have_expired = credentials.has_exported_session
         self._pruner = VersionPruner(self._cleanup_client)
+        self._deletions = ExpiringDeletions(
+            self._upload_client,
+            f"{self._prefix}{STAGING_DIRECTORY_NAME}/",
+            lambda path: self._delete_paths(STAGING_DIRECTORY_NAME, [path]),
+        )
 
     def check_access(self) -> None:
         key = f"{STAGING_DIRECTORY_NAME}/probe-{uuid.uuid4().hex}"
@@ -182,6 +188,8 @@ class BucketStore(S3Store):
     def delete_incomplete_writes(self, names: Iterable[str]) -> None:
         for name in names:
             key = f"{STAGING_DIRECTORY_NAME}/{name}"
+            with self._translate_failure("read", key):
+                self._deletions.wait_for_deadline(name)
             if name.endswith(_MARKER_SUFFIX) and (marker := self._read(key, self._prefix + key)):
                 with suppress(msgspec.DecodeError), self._translate_failure("abort", key):
                     msgspec.json.decode(marker, type=MultipartUpload).abort(self._cleanup_client)
@@ -193,6 +201,23 @@ class BucketStore(S3Store):
         self._detect_versioning()
         self._pruner.detect_suspension()
         self._pruner.prune_deleted(self._get_prefix_path(prefix))
+
+    def delete_guarded(
+        self, keys: Sequence[str], guard: Callable[[], None], job_id: str | None
+    ) -> None:
+        """The caller deletes the old versions."""
+        paths = [self._prefix + key for key in self.expand_prefixes(keys)]
+        for start in range(0, len(paths), BATCH_SIZE):
+            batch = paths[start : start + BATCH_SIZE]
+            name = batch[0].removeprefix(self._prefix)
+            with suppress(StoreFullError), self._translate_failure("delete", name):
+                batch = self._deletions.delete_batch(batch, guard)
+            remaining_keys = [path.removeprefix(self._prefix) for path in batch]
+            super().delete_guarded(remaining_keys, guard, job_id)
+
+    def fence_deletions(self) -> None:
+        names = self.list_incomplete_writes()
+        self.delete_incomplete_writes(name for name in names if name.startswith(DELETION_PREFIX))
 
     def delete_old_versions(self, prefix: str) -> None:
         self._detect_versioning()

@@ -1,21 +1,24 @@
 """The S3 client configured for the file server, where each job is a bucket."""
 
 import secrets
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import UTC, datetime
 from typing import Any
 from urllib.parse import urlsplit
 
+import msgspec
+
 from tideover.errors import StoreError
 from tideover.store.base import Bytes
 from tideover.store.file_server.signature import ACCESS_KEY_ID, derive_secret_key
-from tideover.store.keys import STAGING_DIRECTORY_NAME
+from tideover.store.keys import STAGING_DIRECTORY_NAME, InvalidKeyError
 from tideover.store.s3 import RequestLimits, S3Store, split_into_chunks
 from tideover.store.s3_settings import (
     CONCURRENT_PART_COUNT,
     CREATE_JOB_KEY,
+    DELETE_OBJECTS_KEY,
     PART_SIZE,
     SMALL_OBJECT_SIZE,
     S3Settings,
@@ -26,6 +29,7 @@ from tideover.store.staging import create_guarded_name
 UPLOAD_LIMITS = RequestLimits(read_timeout_seconds=600, retry_count=3, retry_window_seconds=30)
 # The server's copy consumes its source, so a retry would report a success as fenced.
 COPY_LIMITS = RequestLimits(read_timeout_seconds=600, retry_count=0, retry_window_seconds=0)
+DELETION_BATCH_SIZE = 256
 
 
 class FileServerStore(S3Store):
@@ -102,6 +106,21 @@ class FileServerStore(S3Store):
     def delete_incomplete_writes(self, names: Iterable[str]) -> None:
         paths = [f"{STAGING_DIRECTORY_NAME}/{name}" for name in names]
         self._delete_paths(STAGING_DIRECTORY_NAME, paths)
+
+    def delete_guarded(
+        self, keys: Sequence[str], guard: Callable[[], None], job_id: str | None
+    ) -> None:
+        """The server checks `job_id`, and fences its deletions when it creates a job."""
+        # Only the server can list the symbolic links that are left below a prefix.
+        paths = [*self.expand_prefixes(keys), *(key for key in keys if key.endswith("/"))]
+        for start in range(0, len(paths), DELETION_BATCH_SIZE):
+            batch = paths[start : start + DELETION_BATCH_SIZE]
+            try:
+                with self._request("delete", batch[0], UPLOAD_LIMITS) as client:
+                    body = msgspec.json.encode((job_id, batch))
+                    client.put(DELETE_OBJECTS_KEY, body, use_multipart=False)
+            except InvalidKeyError:  # The job is another, or the server is of an earlier release.
+                return super().delete_guarded(keys, guard, job_id)
 
     def _move_staged_object(self, key: str, staged_path: str, path: str) -> bool:
         """Return False if a fence has deleted the staged object."""

@@ -38,7 +38,7 @@ from tideover.store.file_server.storage import (
     verify_digest,
 )
 from tideover.store.keys import JOB_LIST_BUCKET, InvalidKeyError, is_job_name
-from tideover.store.s3_settings import CREATE_JOB_KEY, SMALL_OBJECT_SIZE
+from tideover.store.s3_settings import CREATE_JOB_KEY, DELETE_OBJECTS_KEY, SMALL_OBJECT_SIZE
 from tideover.store.throttle import FairThrottle
 
 LIST_PAGE_SIZE = 1000
@@ -176,6 +176,10 @@ class RequestHandler:
                 return await self._list_objects(bucket)
             case "GET" if key:
                 return await self._get_object(bucket, key)
+            case "PUT" if key == DELETE_OBJECTS_KEY:
+                document = await self._receive_document()
+                await self._run(lambda: bucket.delete_objects(document))
+                return web.Response(headers={"ETag": '"0"'})
             case "PUT" if "uploadId" in request.query:
                 return await self._put_part(self._get_upload(bucket, key))
             case "PUT" if "x-amz-copy-source" in request.headers:
@@ -304,13 +308,17 @@ class RequestHandler:
             await self._run(writer.file.close)
         return web.Response(headers={"ETag": f'"{part_number}"'})
 
-    async def _complete_upload(self, upload: MultipartUpload) -> web.Response:
+    async def _receive_document(self) -> bytes:
         document = bytearray()
         async for chunks in self._receive_blocks():
             document += b"".join(chunks)
             if len(document) > _MAX_DOCUMENT_SIZE:
                 raise RequestError(400, "MalformedXML", f"over {_MAX_DOCUMENT_SIZE} bytes of XML")
         verify_digest(hashlib.sha256(document).hexdigest(), self._get_signed_digest())
+        return bytes(document)
+
+    async def _complete_upload(self, upload: MultipartUpload) -> web.Response:
+        document = await self._receive_document()
         etag = await self._run(lambda: upload.complete(document.count(b"<PartNumber>")))
         self._state.uploads.pop(self._request.query["uploadId"], None)
         return _create_document("CompleteMultipartUploadResult", _format_elements(ETag=etag))

@@ -7,12 +7,15 @@ import re
 import threading
 import time
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from io import FileIO
 from pathlib import Path
 
+import msgspec
+
 from tideover.errors import ConfigurationError, CorruptDataError, StoreError
-from tideover.store.commit_log import JOB_KEY, CommitLog
+from tideover.store.commit_log import JOB_KEY, CommitLog, fence_previous_job
+from tideover.store.deletions import delete_job_objects
 from tideover.store.directory import DirectoryStore
 from tideover.store.heartbeats import HEARTBEAT_PREFIX
 from tideover.store.keys import (
@@ -98,8 +101,9 @@ class Bucket:
         etag = get_etag(staged_path.stat())
         with self._track_write(key):
             if is_exclusive:
-                if not store.link_staged_file(staged_path, key):
-                    raise RequestError(412, "PreconditionFailed", f"{key!r} exists")
+                with fence_previous_job(store) if key == JOB_KEY else nullcontext():
+                    if not store.link_staged_file(staged_path, key):
+                        raise RequestError(412, "PreconditionFailed", f"{key!r} exists")
             elif not store.rename_staged_file(staged_path, key):
                 raise StoreError(f"the staged file of {key!r} was removed")
         return etag
@@ -123,6 +127,14 @@ class Bucket:
                 if (job := CommitLog(store, accepts_deleted=True).read_job()) and job.is_deleted:
                     store.delete_prefix(OUTPUT_DIRECTORY_NAME)  # The client cannot list its links.
         store.delete(key)
+
+    def delete_objects(self, document: bytes) -> None:
+        """Execute a write to `DELETE_OBJECTS_KEY`."""
+        try:
+            job_id, keys = msgspec.json.decode(document, type=tuple[str | None, list[str]])
+        except msgspec.DecodeError as error:
+            raise RequestError(400, "InvalidRequest", f"invalid list of keys: {error}") from error
+        delete_job_objects(self.store, job_id, keys)
 
     def list_page(
         self, prefix: str, start_after: str, is_recursive: bool, entry_count: int
