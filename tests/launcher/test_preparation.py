@@ -19,6 +19,7 @@ from tideover.protocol.records import Commit, Leader, Outcome
 from tideover.store.commit_log import CommitLog
 from tideover.store.event_log import EventLogWriter, read_events
 from tideover.store.keys import STAGING_DIRECTORY_NAME
+from tideover.store.staging import StagedDeletion
 
 
 @pytest.fixture
@@ -126,14 +127,20 @@ def test_interrupted_deletion_can_be_repeated(settings, monkeypatch, deleted_cou
     CommitLog(store).append(tail.with_outcome(Outcome("stopped")))
     store.put("output/result", b"old")
     store.put("status.json", b"{}")
-    unlink, counts = Path.unlink, itertools.count()
+    unlink, delete_file, counts = Path.unlink, StagedDeletion.delete_file, itertools.count()
 
     def unlink_or_interrupt(path, **options):
         if STAGING_DIRECTORY_NAME not in path.parts and next(counts) == deleted_count:
             raise KeyboardInterrupt
         unlink(path, **options)
 
+    def delete_or_interrupt(deletion, path):
+        if next(counts) == deleted_count:
+            raise KeyboardInterrupt
+        delete_file(deletion, path)
+
     monkeypatch.setattr(Path, "unlink", unlink_or_interrupt)
+    monkeypatch.setattr(StagedDeletion, "delete_file", delete_or_interrupt)
     with pytest.raises(KeyboardInterrupt):
         preparation.discard_job(store)
     _, new_tail = prepare_job(replace(settings, is_fresh=True))
