@@ -23,7 +23,9 @@ class Image:
 
 
 def create_reference(link):
-    return FileReference(os.stat(link).st_ino, os.readlink(os.fsencode(link)))
+    status, link = os.stat(link), os.fsencode(link)
+    ancestors = references.list_ancestors(link) if stat.S_ISDIR(status.st_mode) else ()
+    return FileReference(status.st_ino, os.readlink(link), ancestors)
 
 
 def capture_image(files):

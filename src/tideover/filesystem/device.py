@@ -9,6 +9,7 @@ from collections.abc import Callable, Coroutine
 from typing import Any
 
 from tideover.filesystem import kernel_protocol as fuse
+from tideover.filesystem.call_control import LOCK_DIRECTORY_IOCTL
 from tideover.filesystem.concurrency import TaskSet
 from tideover.filesystem.event_loop import ServerLoop
 from tideover.filesystem.invalidations import InvalidationThreads
@@ -49,6 +50,13 @@ Handler = Callable[[Request], bytes | Coroutine[Any, Any, bytes]]
 
 def _may_call_peers(request: Request) -> bool:
     return not is_private(request.inode) or request.body.startswith(INODE_NAME_PREFIX)
+
+
+def _may_wait_for_lock(opcode: int, request: Request) -> bool:
+    if opcode != Opcode.IOCTL:
+        return opcode == Opcode.SETLKW
+    _, command, operation = fuse.IOCTL_IN.unpack_from(request.body)
+    return bool(command == LOCK_DIRECTORY_IOCTL and not operation & fcntl.LOCK_NB)
 
 
 class FuseDevice:
@@ -205,7 +213,7 @@ class FuseDevice:
             if event := self._lock_waits.get(fuse.UINT64.unpack_from(request.body)[0]):
                 event.set()
             return
-        if opcode == Opcode.SETLKW:
+        if _may_wait_for_lock(opcode, request):
             request.interrupted = self._lock_waits[unique] = asyncio.Event()
         if opcode not in self.handlers:
             self._send_reply(unique, errno.ENOSYS, b"")
@@ -230,10 +238,11 @@ class FuseDevice:
     async def _await_reply(
         self, opcode: int, unique: int, request: Request, result: Coroutine[Any, Any, bytes]
     ) -> None:
-        is_gated = opcode != Opcode.SETLKW and _may_call_peers(request)  # `Locks` has that gate.
+        is_gated = not request.interrupted and _may_call_peers(request)  # `Locks` has that gate.
         while True:
             try:
-                code, reply = 0, await (self.gate.run_request(result) if is_gated else result)
+                gated = self.gate.run_request(result, request.pid) if is_gated else result
+                code, reply = 0, await gated
             except PROGRAM_ERRORS as error:
                 code, reply = error.errno or errno.EACCES, b""
             if code != REFUSAL_ERRNO:

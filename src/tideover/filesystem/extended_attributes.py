@@ -3,6 +3,7 @@
 import errno
 import os
 
+from tideover.filesystem.call_control import PATH_ATTRIBUTE
 from tideover.filesystem.context import ServerContext
 from tideover.filesystem.device import Request
 from tideover.filesystem.inodes import Inodes
@@ -10,6 +11,8 @@ from tideover.filesystem.kernel_protocol import XATTR_HEADER, Opcode
 from tideover.filesystem.namespace import refuse_write
 from tideover.filesystem.peers import remote
 from tideover.filesystem.records import USER_NAME_PREFIX, raise_errno
+
+_MAX_PATH_BYTES = 4096  # As for getcwd(2).
 
 
 def _pack_reply(request: Request, data: bytes) -> bytes:
@@ -62,6 +65,11 @@ class ExtendedAttributeRequests:
 
     async def _handle_getxattr(self, request: Request) -> bytes:
         name = request.body[XATTR_HEADER.size : -1]
+        if name == PATH_ATTRIBUTE:
+            path = await self._inodes.find_directory_path(request.inode) + b"\0"
+            if len(path) > _MAX_PATH_BYTES:
+                raise_errno(errno.ENAMETOOLONG)
+            return _pack_reply(request, path)
         values = (
             await self._fetch_values(request.inode) if name.startswith(USER_NAME_PREFIX) else {}
         )

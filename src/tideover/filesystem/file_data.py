@@ -21,9 +21,14 @@ from tideover.filesystem.manifest import open_stripe_table
 from tideover.filesystem.namespace import refuse_write
 from tideover.filesystem.page_caches import PageCaches
 from tideover.filesystem.peers import remote, repeatable
-from tideover.filesystem.records import STRIPE_BYTES, Attributes, raise_errno
+from tideover.filesystem.records import (
+    MAX_FILE_BYTES,
+    STRIPE_BYTES,
+    Attributes,
+    is_private,
+    raise_errno,
+)
 
-MAX_FILE_BYTES = 1 << 50
 # The home relays a write of up to this size to its stripe, which saves one or two round trips.
 MAX_RELAYED_BYTES = 64 << 10
 _MAX_OWN_STRIPES = 256
@@ -39,6 +44,11 @@ class AttributeChange(msgspec.Struct, frozen=True, array_like=True):
     minimum_size: int | None = None
     atime_ns: int | None = None
     mtime_ns: int | None = None
+
+    @property
+    def needs_write_back(self) -> bool:
+        """Whether mapped pages must precede the change. A kernel writes none in a truncation."""
+        return self.mtime_ns is not None and self.size is None
 
 
 def _split_range(offset: int, size: int) -> Iterator[tuple[int, int, int]]:
@@ -66,7 +76,7 @@ class FileData:
     async def read(self, inode: int, offset: int, size: int, *, is_for_cache: bool) -> bytes:
         known = self._context.kernel[inode]
         if is_for_cache and known.session:
-            await self._caches.register_session(inode)
+            await self._caches.register_read(inode, known.session)
             known.session.has_read_pages = not self._context.is_restoring
         if (path := known.get_input_path()) is not None:
             size = min(size, known.attributes.size - offset)
@@ -100,10 +110,17 @@ class FileData:
         if owner == self._group != home and last_index not in known.own_stripe_indices:
             known.own_stripe_indices = (last_index, *known.own_stripe_indices)[:_MAX_OWN_STRIPES]
 
-    async def append(self, inode: int, data: bytes) -> int:
-        """Return the new size."""
+    async def append(self, inode: int, data: bytes, *, has_lock: bool = False) -> int:
+        """Return the new size. `has_lock` is whether the caller has called `lock_size`."""
         home = self._context.placement.get_home(inode)
-        return await self._call(home, self.append_data, inode, data, self._group)
+        return await self._call(home, self.append_data, inode, data, self._group, has_lock)
+
+    async def lock_size(self, inode: int) -> None:
+        """Make all other appends and truncations wait until `unlock_size`."""
+        await self._call(self._context.placement.get_home(inode), self.acquire_size_mutex, inode)
+
+    async def unlock_size(self, inode: int) -> None:
+        await self._call(self._context.placement.get_home(inode), self.release_size_mutex, inode)
 
     def get_write_capacity(self, inode: int, offset: int | None) -> int:
         """Return the bytes that `write`, or with None `append`, can take now without a wait."""
@@ -134,13 +151,15 @@ class FileData:
         record = self._inodes.records.modify(inode)
         record.mtime_ns = record.ctime_ns = time_ns
 
-    async def get_attributes(self, inode: int) -> Attributes:
-        return await self._call(
-            self._context.placement.get_home(inode), self.read_attributes, inode
-        )
+    async def get_attributes(self, inode: int, *, needs_mtime: bool = False) -> Attributes:
+        """With `needs_mtime`, no earlier write through a mapping changes the times afterwards."""
+        home = self._context.placement.get_home(inode)
+        return await self._call(home, self.read_attributes, inode, needs_mtime)
 
     async def set_attributes(self, inode: int, change: AttributeChange) -> Attributes:
-        home = self._context.placement.get_home(inode)
+        home, session = self._context.placement.get_home(inode), self._context.kernel[inode].session
+        if is_private(inode) and change.needs_write_back and session and session.is_writable:
+            await self._context.device.invalidate_pages(inode, 0, 0)  # It is never registered.
         return await self._call(home, self.change_attributes, inode, change, self._group)
 
     async def _read_without_peers(self, inode: int, home: int, offset: int, size: int) -> bytes:
@@ -239,6 +258,8 @@ class FileData:
             record.size = max(record.size, offset + size)
             self._caches.mark_written(inode, writer)
             await self._caches.invalidate_range(inode, writer, offset, size, last_byte)
+        else:
+            self._caches.mark_stale(inode, writer)
 
     @remote
     async def commit_uncached_range(
@@ -254,16 +275,27 @@ class FileData:
         return True
 
     @remote
-    async def append_data(self, inode: int, data: bytes, writer: int) -> int:
-        async with self._size_mutexes.hold(inode):
+    async def append_data(self, inode: int, data: bytes, writer: int, has_lock: bool) -> int:
+        assert not has_lock or self._size_mutexes.is_held(inode), inode
+        async with contextlib.nullcontext() if has_lock else self._size_mutexes.hold(inode):
             offset = self._inodes.get_record(inode).size
             await self.write_range(inode, offset, data, writer, None)
         return offset + len(data)
 
     @remote
-    async def read_attributes(self, inode: int) -> Attributes:
+    async def acquire_size_mutex(self, inode: int) -> None:
+        await self._size_mutexes.acquire(inode)
+
+    @remote
+    async def release_size_mutex(self, inode: int) -> None:
+        self._size_mutexes.release(inode)
+
+    @remote
+    async def read_attributes(self, inode: int, needs_mtime: bool) -> Attributes:
         if stat.S_ISDIR(self._inodes.get_record(inode).mode):
             await self._directories.collect_leases(inode)
+        elif needs_mtime and self._caches.has_had_session(inode):
+            await self._caches.flush_mappings(inode, None)
         return self._inodes.records[inode].get_attributes(inode)
 
     @remote
@@ -276,7 +308,8 @@ class FileData:
         if change.mode is not None:
             record = self._inodes.change_record(inode)
             record.mode = stat.S_IFMT(record.mode) | stat.S_IMODE(change.mode)
-        await self.read_attributes(inode)  # A lease has the old mode, and may have a newer mtime.
+        # A lease has the old mode. It, or a mapped page, may have a newer mtime.
+        await self.read_attributes(inode, change.needs_write_back)
         if change.atime_ns is not None or change.mtime_ns is not None:
             record = self._inodes.change_record(inode)
             if change.atime_ns is not None:

@@ -12,6 +12,9 @@ import msgspec
 
 from tideover.filesystem import kernel_protocol as fuse
 from tideover.filesystem import references
+from tideover.filesystem.appends import AnnouncedAppends
+from tideover.filesystem.call_control import CONTROL_IOCTL, LOCK_DIRECTORY_IOCTL
+from tideover.filesystem.call_requests import CallRequests
 from tideover.filesystem.concurrency import gather_results
 from tideover.filesystem.context import ServerContext
 from tideover.filesystem.device import Request
@@ -24,6 +27,7 @@ from tideover.filesystem.namespace import Namespace
 from tideover.filesystem.page_caches import PageCaches
 from tideover.filesystem.records import is_private, raise_errno
 from tideover.filesystem.references import LockKind
+from tideover.filesystem.rename_races import RenameRaces
 from tideover.filesystem.small_transfers import SmallTransfers, WriteRun
 
 _CACHED_HANDLE_BIT = 1 << 62
@@ -39,8 +43,11 @@ class FileRequests:
     caches: PageCaches
     locks: Locks
     listings: Listings
+    races: RenameRaces
 
     def __post_init__(self) -> None:
+        self._appends = AnnouncedAppends(self.context, self.data)
+        self._calls = CallRequests(self.context, self.races, self._appends, self.caches, self.locks)
         self._handles = itertools.count(1)
         self._description_owners: dict[int, int] = {}  # By handle, as `list_locks` reveals them.
         self.context.device.handlers |= {
@@ -85,6 +92,7 @@ class FileRequests:
         known, access_mode = self.context.kernel[inode], flags & os.O_ACCMODE
         session, handle = self.caches.add_handle(inode), next(self._handles)
         if is_private(inode):
+            session.is_writable |= access_mode == os.O_RDWR
             return fuse.OPEN_OUT.pack(handle | _CACHED_HANDLE_BIT, fuse.FOPEN_KEEP_CACHE)
         is_input = known.get_input_path() is not None
         if self.context.device.can_map_direct_files:
@@ -114,7 +122,11 @@ class FileRequests:
     async def _handle_write(self, request: Request) -> bytes:
         handle, offset, size, _, flags = fuse.TRANSFER_IN.unpack_from(request.body)
         is_mapped = fuse.is_mapped_write(request.body)
-        await self._write(request.inode, handle, offset, request.data, flags, is_mapped=is_mapped)
+        is_announced = not is_mapped and self._appends.is_announced(request.pid, request.inode)
+        arguments = request.inode, handle, offset, request.data, flags
+        await self._write(
+            *arguments, is_mapped=is_mapped, appending_tid=request.pid if is_announced else None
+        )
         return fuse.WRITE_OUT.pack(size)
 
     def get_capacity(self, inode: int, handle: int, offset: int | None) -> int:
@@ -123,6 +135,8 @@ class FileRequests:
         if context.is_restoring or not context.device.gate.is_open() or not session:
             return 0
         if handle & _CACHED_HANDLE_BIT or session.has_cached_writes:
+            return 0
+        if self._appends.has_append(inode):
             return 0
         return self.data.get_write_capacity(inode, offset)
 
@@ -143,13 +157,24 @@ class FileRequests:
             raise AssertionError(f"a deferred write to inode {inode} has waited")
 
     async def _write(
-        self, inode: int, handle: int, offset: int, data: bytes, flags: int, *, is_mapped: bool
+        self,
+        inode: int,
+        handle: int,
+        offset: int,
+        data: bytes,
+        flags: int,
+        *,
+        is_mapped: bool,
+        appending_tid: int | None = None,
     ) -> None:
-        size = len(data)
+        """`appending_tid` is the writing thread, if the tracer has announced its append."""
+        size, is_append = len(data), appending_tid is not None or flags & os.O_APPEND
         is_direct = not is_mapped and not handle & _CACHED_HANDLE_BIT
         if is_direct:
-            await self.caches.evict_range(inode, offset, 0 if flags & os.O_APPEND else size)
-        if flags & os.O_APPEND and not is_mapped and not is_private(inode):
+            await self.caches.evict_range(inode, offset, 0 if is_append else size)
+        if appending_tid is not None:
+            end = await self._appends.append_part(appending_tid, data)
+        elif is_append and not is_mapped and not is_private(inode):
             end = await self.data.append(inode, data)
         else:
             await self.data.write(inode, offset, data, is_mapped=is_mapped)
@@ -200,7 +225,10 @@ class FileRequests:
         return await self.listings.read_entries(request.inode, handle, offset, size)
 
     def _handle_releasedir(self, request: Request) -> bytes:
-        self.listings.release_handle(*fuse.UINT64.unpack_from(request.body))
+        (handle,) = fuse.UINT64.unpack_from(request.body)
+        self.listings.release_handle(handle)
+        self.locks.release_locks(request.inode, lambda lock: lock.handle == handle)
+        self._description_owners.pop(handle, None)
         return b""
 
     def _unpack_lock(self, request: Request) -> Lock:
@@ -217,16 +245,18 @@ class FileRequests:
 
     async def _handle_setlk(self, request: Request) -> bytes:
         lock = self._unpack_lock(request)
-        if request.interrupted is None:
-            if not await self.locks.set_lock(request.inode, lock):
-                raise_errno(errno.EAGAIN)
-        elif not await self.locks.wait_for_lock(request.inode, lock, request.interrupted):
-            raise_errno(errno.EINTR)
+        await self.locks.acquire_lock(request.inode, lock, request.interrupted)
         return b""
 
     async def _handle_ioctl(self, request: Request) -> bytes:
-        handle, command = fuse.IOCTL_IN.unpack_from(request.body)
+        handle, command, _ = fuse.IOCTL_IN.unpack_from(request.body)
+        if command == CONTROL_IOCTL:
+            return fuse.IOCTL_OUT + bytes([await self._calls.run_command(request)])
+        if command == LOCK_DIRECTORY_IOCTL:
+            await self._calls.lock_directory(request)
+            return fuse.IOCTL_OUT
         if command == references.GET_LOCK_IOCTL:
+            self._description_owners.setdefault(handle, handle)  # A directory gets no GETLK.
             (index,) = fuse.UINT32.unpack_from(request.body, fuse.IOCTL_IN.size)
             return fuse.IOCTL_OUT + self._pack_lock_record(request.inode, handle, index)
         if command == references.INTERRUPT_IOCTL:
@@ -258,6 +288,7 @@ class FileRequests:
         """Return the path of a file with a lock that the image lacks, if there is one."""
         while await self.context.device.wait_for_mapped_writes():
             pass
+        self.races.clear_lookups()
         listed_owners, self._description_owners = self._description_owners, {}
         for inode, lock in self.locks.list_all_locks():
             if lock.handle not in listed_owners:

@@ -29,6 +29,7 @@ from tideover.filesystem.read_log import ReadLog, ReadReplay
 from tideover.filesystem.records import Placement
 from tideover.filesystem.references import FileReference
 from tideover.filesystem.refused_requests import RefusedRequests
+from tideover.filesystem.rename_races import RenameRaces
 from tideover.filesystem.settings import FileServerSettings
 from tideover.filesystem.tables import TableSet
 from tideover.filesystem.waits import Waits
@@ -94,8 +95,9 @@ class FileSystem:
         data = FileData(context, inodes, directories, caches)
         self._inodes, self._directories = inodes, directories
         self._listings = Listings(context, inodes, directories)
-        names = NameRequests(context, namespace, data, caches)
-        FileRequests(context, names, namespace, data, caches, locks, self._listings)
+        races = RenameRaces(context, inodes)
+        names = NameRequests(context, namespace, data, caches, races)
+        FileRequests(context, names, namespace, data, caches, locks, self._listings, races)
         ExtendedAttributeRequests(context, inodes)
         collector = OrphanCollector(context, inodes, directories, data, caches, locks)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import os
 import stat
 import time
 
@@ -181,6 +182,26 @@ class Inodes:
             self.orphans.add(inode)
             self.has_new_orphan.set()
         return record.get_attributes(inode)
+
+    @remote
+    async def has_names(self, inode: int, names: tuple[Name, ...]) -> bool:
+        record = self.records.get(inode)
+        return record is not None and all(name in record.names for name in names)
+
+    @remote
+    async def get_directory_name(self, inode: int) -> Name:
+        """Raise `ENOENT` if the directory has been removed."""
+        names = self.get_record(inode).names
+        return names[0] if names else raise_errno(errno.ENOENT)
+
+    async def find_directory_path(self, inode: int) -> bytes:
+        """Return the present path of a directory, from the homes of it and its ancestors."""
+        context, names = self._context, []
+        while inode not in context.layout.anchors:
+            home = context.placement.get_home(inode)
+            inode, name = await context.peers.call(home, self.get_directory_name, inode)
+            names.append(name)
+        return os.path.join(context.layout.anchors[inode].path, *reversed(names))
 
     @remote
     async def get_parent(self, inode: int) -> int:

@@ -21,6 +21,8 @@ class CacheSession(msgspec.Struct, array_like=True):
     is_invalidated: bool = False
     handle_count: int = 0
     has_read_pages: bool = False
+    is_copy_only: bool = False  # No mapping has used the cache, at most a call like `sendfile`.
+    has_mapping: bool = False  # The tracer has announced one.
 
 
 @dataclasses.dataclass(slots=True)
@@ -31,6 +33,7 @@ class KernelInode:
         lookup_count: The kernel's, plus the lookups that are under way.
         own_stripe_indices: Recently written stripes that another home has assigned to this group.
         may_be_cached: That home has had a session of the file, so each write must announce itself.
+        extended_size: Another group has raised the kernel's size to this, since any truncation.
     """
 
     attributes: Attributes
@@ -40,6 +43,7 @@ class KernelInode:
     session: CacheSession | None = None
     own_stripe_indices: tuple[int, ...] = ()
     may_be_cached: bool = False
+    extended_size: int = 0
 
     def get_input_path(self) -> bytes | None:
         """Return the host's file, if this group may read it in place."""
@@ -141,8 +145,9 @@ class KernelInodes:
             if reference.inode in self._inodes:
                 for inode, name in self._resolve_path(reference):
                     known = self._inodes[inode]
+                    size = max(known.attributes.size, known.extended_size)
                     attributes = msgspec.structs.replace(
-                        known.attributes, host_path=known.get_input_path()
+                        known.attributes, size=size, host_path=known.get_input_path()
                     )
                     session = known.session and msgspec.structs.replace(
                         known.session, handle_count=0, has_read_pages=False
@@ -158,6 +163,14 @@ class KernelInodes:
 
     def _resolve_path(self, reference: FileReference) -> list[tuple[int, Name | None]]:
         chain: list[tuple[int, Name | None]] = []
+        if reference.ancestors:
+            parent = self._root
+            for text, inode in reference.list_components():
+                # A name that another inode has taken is left to the references that need that one.
+                is_named = text is not None and self._names.get((parent, text), inode) == inode
+                chain.append((inode, (parent, text) if text and is_named else None))
+                parent = inode
+            return chain
         parent, names = self._root, [name for name in reference.path.split(b"/") if name]
         for name in names[:-1]:
             child = self._names.get((parent, name))

@@ -7,6 +7,7 @@ locks that may list released ones, and asks the holder before it reports a confl
 
 import asyncio
 import contextlib
+import errno
 import fcntl
 from collections.abc import Callable
 
@@ -15,6 +16,7 @@ import msgspec
 from tideover.filesystem.concurrency import KeyedMutexes
 from tideover.filesystem.context import ServerContext
 from tideover.filesystem.peers import remote
+from tideover.filesystem.records import raise_errno
 from tideover.filesystem.tables import Table
 
 _MIN_POLL_SECONDS, _MAX_POLL_SECONDS = 0.001, 0.1
@@ -88,6 +90,16 @@ class Locks:
         home = placement.get_home(inode)
         return await self._call(home, self.arbitrate, inode, placement.group, request, False)
 
+    async def acquire_lock(
+        self, inode: int, request: Lock, interrupted: asyncio.Event | None
+    ) -> None:
+        """At a conflict, wait until `interrupted` is set, or fail at once if that is None."""
+        if interrupted is None:
+            if not await self.set_lock(inode, request):
+                raise_errno(errno.EAGAIN)
+        elif not await self.wait_for_lock(inode, request, interrupted):
+            raise_errno(errno.EINTR)
+
     async def set_lock(self, inode: int, request: Lock) -> bool:
         """Take, change or release a lock. Return False if another one conflicts."""
         if request.lock_type == fcntl.F_UNLCK or self._context.is_restoring:
@@ -103,6 +115,9 @@ class Locks:
             )
         placement = self._context.placement
         home = placement.get_home(inode)
+        # The home has no copy of a directory's lock that an image of format version 3 has restored.
+        if request.is_flock and _find_conflict(await self.list_held_locks(inode), request, True):
+            return False
         return not await self._call(home, self.arbitrate, inode, placement.group, request, True)
 
     async def wait_for_lock(self, inode: int, request: Lock, interrupted: asyncio.Event) -> bool:

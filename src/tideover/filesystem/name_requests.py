@@ -19,6 +19,7 @@ from tideover.filesystem.namespace import MAX_NAME_BYTES, Namespace, get_anchor_
 from tideover.filesystem.page_caches import PageCaches
 from tideover.filesystem.records import Attributes, Name, is_private, raise_errno
 from tideover.filesystem.references import INODE_NAME_PREFIX
+from tideover.filesystem.rename_races import RenameRaces
 
 _UNLIMITED_SECONDS = 1 << 30
 _SUPERVISOR_PID = 1
@@ -46,10 +47,15 @@ def answer_for_anchor(
 
 class NameRequests:
     def __init__(
-        self, context: ServerContext, namespace: Namespace, data: FileData, caches: PageCaches
+        self,
+        context: ServerContext,
+        namespace: Namespace,
+        data: FileData,
+        caches: PageCaches,
+        races: RenameRaces,
     ) -> None:
         self._context, self._namespace, self._data = context, namespace, data
-        self._kernel, self._caches = context.kernel, caches
+        self._kernel, self._caches, self._races = context.kernel, caches, races
         self._unlinked_sockets: set[Name] = set()  # Those that a restore is binding again.
         context.device.handlers |= {
             Opcode.LOOKUP: self._handle_lookup,
@@ -109,10 +115,10 @@ class NameRequests:
     def _get_timeout(self, inode: int) -> int:
         return _UNLIMITED_SECONDS if is_private(inode) and not self._context.is_restoring else 0
 
-    async def _refresh_attributes(self, inode: int) -> Attributes:
+    async def _refresh_attributes(self, inode: int, *, needs_mtime: bool = False) -> Attributes:
         known = self._kernel[inode]
         if is_private(inode) or not self._context.is_restoring:
-            known.attributes = await self._data.get_attributes(inode)
+            known.attributes = await self._data.get_attributes(inode, needs_mtime=needs_mtime)
         return known.attributes
 
     def _hold_referenced(self, inode: int) -> Attributes | None:
@@ -124,7 +130,7 @@ class NameRequests:
         name, root = (request.inode, _split_names(request.body)[0]), self._context.layout.root
         is_restoring = self._context.is_restoring
         number = name[1].removeprefix(INODE_NAME_PREFIX)
-        if name[0] == root.inode and number != name[1] and number.isdigit():
+        if (name[0] == root.inode or is_restoring) and number != name[1] and number.isdigit():
             if (attributes := self._hold_referenced(int(number))) is None:
                 raise_errno(errno.ENOENT)
             # A stale size would make the kernel drop pages of a mapping.
@@ -139,7 +145,10 @@ class NameRequests:
         if is_restoring and not is_private(name[0]) and not is_anchor:
             return self.pack_entry(request, name, None)
         await self.check_access(request, os.X_OK)
-        return self.pack_entry(request, name, await self._namespace.look_up(name))
+        attributes = await self._namespace.look_up(name)
+        if not is_private(name[0]):
+            await self._races.record_lookup(request.pid, name, attributes)
+        return self.pack_entry(request, name, attributes)
 
     def _handle_forget(self, request: Request) -> bytes:
         self._kernel.forget_lookups(request.inode, *fuse.UINT64.unpack_from(request.body))
@@ -156,7 +165,8 @@ class NameRequests:
         # A request with a handle is for `read` or `lseek`, which need only the size.
         is_for_size = fuse.UINT32.unpack_from(request.body)[0] & fuse.GETATTR_FH
         if not is_for_size or is_private(request.inode) or known.get_input_path() is None:
-            await self._refresh_attributes(request.inode)
+            needs_mtime = not is_for_size and request.pid != _SUPERVISOR_PID
+            await self._refresh_attributes(request.inode, needs_mtime=needs_mtime)
         return fuse.pack_attributes_reply(known.attributes, self._get_timeout(request.inode))
 
     async def _handle_setattr(self, request: Request) -> bytes:
@@ -184,6 +194,8 @@ class NameRequests:
         if change == AttributeChange() or self._context.is_restoring:
             await self._refresh_attributes(request.inode)
         else:
+            if change.size is not None:
+                known.extended_size = 0
             known.attributes = await self._data.set_attributes(request.inode, change)
         return fuse.pack_attributes_reply(known.attributes, self._get_timeout(request.inode))
 
@@ -262,6 +274,7 @@ class NameRequests:
         new_parent = self._kernel.node_ids.get_inode(new_parent_id)
         old_name, new_name = _split_names(request.body, names_offset)[:2]
         old, new = (request.inode, old_name), (new_parent, new_name)
+        self._races.take_race(request.pid)  # The kernel has left the decision to the server.
         await self._namespace.rename(old, new, flags)
         moved = self._kernel.find_name(old)
         returned = self._kernel.find_name(new) if flags & fuse.RENAME_EXCHANGE else None

@@ -72,6 +72,6 @@ class OrphanCollector:
             elif stat.S_ISREG(mode):
                 await self._data.delete_file(inode)
                 self._caches.delete_file(inode)
-                self._locks.delete_file(inode)
+            self._locks.delete_file(inode)
             del self._inodes.records[inode]
             self._inodes.orphans.remove(inode)

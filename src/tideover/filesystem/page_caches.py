@@ -6,7 +6,8 @@ invalidates the other sessions' pages before it returns.
 
 A mapped page is written back whole, which would undo another group's write to it. So a session is
 *overlapped* once another group has written or cached the file during it, and a write through a
-mapping in such a session stops the job.
+mapping in such a session stops the job. Calls such as `sendfile` read through the cache too. A
+session with only those overlaps no other, since the tracer has its pages renewed before each call.
 
 A kernel before 6.6 refuses shared mappings of a handle that bypasses the cache. There, reading
 handles use the cache, and so do the updating handles of one group at a time. Two groups could
@@ -24,7 +25,7 @@ from tideover.filesystem.context import ServerContext
 from tideover.filesystem.inodes import Inodes
 from tideover.filesystem.kernel_inodes import CacheSession
 from tideover.filesystem.peers import remote
-from tideover.filesystem.records import is_private
+from tideover.filesystem.records import MAX_FILE_BYTES, is_private
 from tideover.filesystem.tables import Table
 
 
@@ -34,6 +35,8 @@ class _Registration(msgspec.Struct, array_like=True):
     token: int
     is_writable: bool
     is_overlapped: bool = False
+    is_copy_only: bool = False
+    is_stale: bool = False  # It is copy-only, and another group has written mapped pages back.
 
 
 class PageCaches:
@@ -66,12 +69,45 @@ class PageCaches:
 
     async def register_session(self, inode: int) -> None:
         """Tell the home of the open session of `inode`, unless it knows."""
-        session, placement = self._context.kernel[inode].session, self._context.placement
+        session = self._context.kernel[inode].session
         if session and not is_private(inode) and not self._context.is_restoring:
             while (is_writable := session.is_writable) != session.registered_as_writable:
-                home, token = placement.get_home(inode), session.token
-                await self._call(home, self.add_session, inode, placement.group, token, is_writable)
+                await self._send_session(inode, session, is_copy_only=session.is_copy_only)
                 session.registered_as_writable = is_writable
+
+    async def prepare_cached_reads(self, inode: int, *, is_copy: bool) -> None:
+        """Call before a new mapping of `inode`, or before a copy that reads it through the cache.
+
+        A fault beyond the kernel's size sends no request, so a mapping must register beforehand.
+        """
+        known = self._context.kernel.find_inode(inode)
+        if not known or not (session := known.session):  # Another thread has closed the file.
+            return
+        session.has_mapping |= not is_copy
+        if session.registered_as_writable is None:
+            session.is_copy_only = True
+        await self.register_session(inode)
+        if not session.is_copy_only or not (is_copy or session.has_read_pages):
+            return
+        placement = self._context.placement
+        is_stale = await self._call(
+            placement.get_home(inode), self.flush_for_copy, inode, placement.group
+        )
+        if is_stale or not is_copy:  # The first access of a mapping must send a request.
+            await self._context.device.invalidate_pages(inode, 0, 0)
+
+    async def register_read(self, inode: int, session: CacheSession) -> None:
+        """Call before the kernel caches pages of `inode`."""
+        await self.register_session(inode)
+        if session.is_copy_only and session.has_mapping and not self._context.is_restoring:
+            await self._send_session(inode, session, is_copy_only=False)
+            session.is_copy_only = False
+
+    async def _send_session(self, inode: int, session: CacheSession, *, is_copy_only: bool) -> None:
+        home, group = self._context.placement.get_home(inode), self._context.placement.group
+        await self._call(
+            home, self.add_session, inode, group, session.token, session.is_writable, is_copy_only
+        )
 
     async def claim_cached_writes(self, inode: int, session: CacheSession) -> bool:
         """Return whether this group's updating handles may use the cache during `session`."""
@@ -123,9 +159,12 @@ class PageCaches:
     ) -> bool:
         """Write back and drop the pages, if the session is open. Return whether it is."""
         is_open = await self.is_session_open(inode, token)
-        if is_open and (session := self._context.kernel[inode].session):
+        if is_open and (session := (known := self._context.kernel[inode]).session):
             session.is_invalidated = True
+            if not size:
+                known.extended_size = min(known.extended_size, offset)
             if last_byte:  # The kernel may discard the size in a reply, and a fault asks for none.
+                known.extended_size = max(known.extended_size, offset + size)
                 await self._context.device.extend_file(inode, offset + size, last_byte)
             await self._context.device.invalidate_pages(inode, offset, size)
         return is_open
@@ -138,17 +177,21 @@ class PageCaches:
     # On the home.
 
     @remote
-    async def add_session(self, inode: int, group: int, token: int, is_writable: bool) -> None:
+    async def add_session(
+        self, inode: int, group: int, token: int, is_writable: bool, is_copy_only: bool
+    ) -> None:
         self._registrations.setdefault(inode, {})
         registrations = self._registrations.modify(inode)
         if group not in registrations or registrations[group].token != token:
-            registrations[group] = _Registration(token, is_writable)
+            registrations[group] = _Registration(token, is_writable, is_copy_only=is_copy_only)
         own = registrations[group]
         own.is_writable |= is_writable
+        own.is_copy_only &= is_copy_only
         if is_writable:
             await self.forward_input(inode)
         for other_group, other in list(registrations.items()):
-            if other_group != group and (is_writable or other.is_writable):
+            are_mapped = not own.is_copy_only and not other.is_copy_only
+            if other_group != group and are_mapped and (is_writable or other.is_writable):
                 if await self._call(other_group, self.is_session_open, inode, other.token):
                     self._registrations.modify(inode)
                     own.is_overlapped = other.is_overlapped = True
@@ -165,7 +208,17 @@ class PageCaches:
                     other_group, self.is_session_open, inode, other.token
                 ):
                     return False
-            await self.add_session(inode, group, token, True)
+            await self.add_session(inode, group, token, True, False)
+        return True
+
+    @remote
+    async def flush_for_copy(self, inode: int, reader: int) -> bool:
+        """Return whether other groups' mappings have changed the file since the last call."""
+        await self.flush_mappings(inode, reader)
+        registration = self._registrations.get(inode, {}).get(reader)
+        if registration is None or not registration.is_stale:
+            return False
+        self._registrations.modify(inode)[reader].is_stale = False
         return True
 
     async def forward_input(self, inode: int) -> None:
@@ -194,9 +247,16 @@ class PageCaches:
     def mark_written(self, inode: int, writer: int) -> None:
         """Call before the group `writer` changes the file with a system call."""
         for group, registration in self._registrations.get(inode, {}).items():
-            if group != writer and not registration.is_overlapped:
+            if group != writer and not (registration.is_overlapped or registration.is_copy_only):
                 self._registrations.modify(inode)
                 registration.is_overlapped = True
+
+    def mark_stale(self, inode: int, writer: int) -> None:
+        """Call after the group `writer` has written mapped pages back."""
+        for group, registration in self._registrations.get(inode, {}).items():
+            if group != writer and registration.is_copy_only:
+                self._registrations.modify(inode)
+                registration.is_stale = True
 
     def check_mapped_write(self, inode: int, writer: int, path: str) -> None:
         registration = self._registrations.get(inode, {}).get(writer)
@@ -207,8 +267,10 @@ class PageCaches:
                 "pwrite(), or close the file on one node before another opens it"
             )
 
-    async def flush_mappings(self, inode: int, reader: int, offset: int, size: int) -> None:
-        """Have the other groups write back their mapped pages of a range that `reader` reads."""
+    async def flush_mappings(
+        self, inode: int, reader: int | None, offset: int = 0, size: int = MAX_FILE_BYTES
+    ) -> None:
+        """Have all groups but `reader` write back their mapped pages of a range."""
         await self._invalidate_sessions(
             inode,
             offset,
@@ -217,7 +279,7 @@ class PageCaches:
             [
                 (group, registration)
                 for group, registration in self._registrations.get(inode, {}).items()
-                if group != reader and registration.is_writable
+                if group != reader and registration.is_writable and not registration.is_copy_only
             ],
         )
 

@@ -12,6 +12,7 @@ import msgspec
 import xxhash
 
 STRIPE_BYTES = 16 << 20
+MAX_FILE_BYTES = 1 << 50
 HOST_BIT = 1 << 62
 PRIVATE_BIT = 1 << 61
 _NUMBER_MASK = PRIVATE_BIT - 1

@@ -20,6 +20,7 @@ from typing import NamedTuple
 import msgspec
 
 from tideover.errors import RetryError
+from tideover.support.libc import read_file_identity
 
 INODE_NAME_PREFIX = b".tideover-inode-"
 MAX_LOCK_OFFSET = (1 << 63) - 1
@@ -37,11 +38,21 @@ _FLOCK = struct.Struct("hhqqi4x")
 class FileReference(msgspec.Struct, frozen=True, array_like=True):
     """A file that is open, mapped, executed or a working directory.
 
-    `inode` is its `st_ino`. `path` is what `/proc` shows for it, with any " (deleted)".
+    `inode` is its `st_ino`. `path` is what `/proc` shows for it, with any " (deleted)". A
+    directory has `ancestors`: the inodes to which `..` leads, from the root's child to the parent.
     """
 
     inode: int
     path: bytes
+    ancestors: tuple[int, ...] = ()
+
+    def list_components(self) -> list[tuple[bytes | None, int]]:
+        """Return the name and the inode of each ancestor, and of the file itself."""
+        inodes = (*self.ancestors, self.inode)
+        names: list[bytes | None] = [name for name in self.path.split(b"/") if name]
+        if len(names) != len(inodes):
+            names = [None] * len(inodes)
+        return list(zip(names, inodes, strict=True))
 
 
 class LockKind(enum.IntEnum):
@@ -76,21 +87,52 @@ class FileCall(NamedTuple):
     byte_count: int = 0
 
 
-def get_inode_path(inode: int) -> bytes:
-    """Return a path of a file that is in use, even after a rename or an unlink."""
-    return b"/%s%d" % (INODE_NAME_PREFIX, inode)
+def get_inode_path(inode: int, parent_path: bytes = b"") -> bytes:
+    """Return a path of a file that is in use, even after a rename or an unlink.
+
+    Only a restore may pass `parent_path`.
+    """
+    return b"%s/%s%d" % (parent_path, INODE_NAME_PREFIX, inode)
+
+
+def list_ancestors(link_path: bytes) -> tuple[int, ...]:
+    """Return `FileReference.ancestors` of the directory at `link_path`. That needs no request."""
+    root, child = read_file_identity(b"/"), read_file_identity(link_path)
+    ancestors: list[int] = []
+    descriptor = os.open(link_path, os.O_PATH)
+    try:
+        while True:
+            parent_descriptor = os.open("..", os.O_PATH, dir_fd=descriptor)
+            os.close(descriptor)
+            descriptor = parent_descriptor
+            parent = read_file_identity(b"/proc/self/fd/%d" % descriptor)
+            if parent in (root, child) or parent.device != root.device:
+                return tuple(reversed(ancestors))
+            ancestors.append((child := parent).inode)
+    finally:
+        os.close(descriptor)
 
 
 def resolve_reference(reference: FileReference) -> bytes:
-    """Return the path to open: the former one if possible, which `getcwd` and `/proc` then show."""
+    """Return the path to open: the former one if possible, which `/proc` then shows."""
+    if not reference.ancestors:
+        is_named = _has_inode(reference.path, reference.inode)
+        return reference.path if is_named else get_inode_path(reference.inode)
+    path = b""
+    for name, inode in reference.list_components():
+        is_named = name is not None and _has_inode(named_path := path + b"/" + name, inode)
+        path = named_path if is_named else get_inode_path(inode, path)
+    return path
+
+
+def _has_inode(path: bytes, inode: int) -> bool:
     with contextlib.suppress(OSError):
-        if os.lstat(reference.path).st_ino == reference.inode:
-            return reference.path
-    return get_inode_path(reference.inode)
+        return os.lstat(path).st_ino == inode
+    return False
 
 
 def list_locks(descriptor: int) -> list[FileLock]:
-    """Return the locks that were taken through the open file description of a regular file.
+    """Return the locks that were taken through the open file description of a file or a directory.
 
     The kernel does not list them in `/proc`. A restore takes each again before `finish_restore`.
     """
@@ -108,7 +150,7 @@ def list_locks(descriptor: int) -> list[FileLock]:
 
 def has_locks() -> bool:
     """Return whether `list_locks` is needed. `prepare_snapshot` notices if this has missed one."""
-    return bool(_control_server(PREPARE_SNAPSHOT_IOCTL).rstrip(b"\0"))
+    return bool(control_server(PREPARE_SNAPSHOT_IOCTL).rstrip(b"\0"))
 
 
 def prepare_snapshot() -> None:
@@ -117,7 +159,7 @@ def prepare_snapshot() -> None:
     Call it on a frozen group, after `list_locks` and before any group takes its snapshot. Raise
     `RetryError` if a lock is held that `list_locks` has not returned.
     """
-    if path := _control_server(PREPARE_SNAPSHOT_IOCTL).rstrip(b"\0"):
+    if path := control_server(PREPARE_SNAPSHOT_IOCTL).rstrip(b"\0"):
         raise RetryError(
             f"{os.fsdecode(path)!r} is locked through a descriptor that is closed, but whose file "
             "is still mapped; keep that descriptor open, or unlock it"
@@ -126,15 +168,15 @@ def prepare_snapshot() -> None:
 
 def finish_restore() -> None:
     """Tell the server that every reference is open and locked again. Call it before the thaw."""
-    _control_server(FINISH_RESTORE_IOCTL)
+    control_server(FINISH_RESTORE_IOCTL)
 
 
 def interrupt_call(call: FileCall) -> bool:
     """Return whether `call` waits for the store and now fails. The caller must restart it."""
-    return bool(_control_server(INTERRUPT_IOCTL, CALL_RECORD.pack(*call))[0])
+    return bool(control_server(INTERRUPT_IOCTL, CALL_RECORD.pack(*call))[0])
 
 
-def _control_server(command: int, argument: bytes = bytes(MAX_MESSAGE_BYTES)) -> bytes:
+def control_server(command: int, argument: bytes = bytes(MAX_MESSAGE_BYTES)) -> bytes:
     descriptor = os.open("/", os.O_RDONLY | os.O_DIRECTORY)
     try:
         return fcntl.ioctl(descriptor, command, argument)

@@ -19,13 +19,25 @@ class RequestGate:
         self._is_open = asyncio.Event()
         self._is_open.set()
         self._report_idle: Callable[[], None] | None = None
+        self._sequence_tids: set[int] = set()
 
     def is_open(self) -> bool:
         return self._is_open.is_set()
 
-    async def run_request(self, request: Coroutine[Any, Any, Result]) -> Result:
-        """Start `request` once the gate is open."""
-        while not self._is_open.is_set():
+    def begin_sequence(self, tid: int) -> None:
+        """Count the running request of thread `tid` and its next ones as one."""
+        assert self._running_count and tid not in self._sequence_tids, tid
+        self._sequence_tids.add(tid)
+
+    def end_sequence(self, tid: int) -> None:
+        self._sequence_tids.remove(tid)
+        self._check_idle()
+
+    async def run_request(
+        self, request: Coroutine[Any, Any, Result], tid: int | None = None
+    ) -> Result:
+        """Start `request` once the gate is open, or at once if it continues a sequence of `tid`."""
+        while not self._is_open.is_set() and tid not in self._sequence_tids:
             await self._is_open.wait()
         self._running_count += 1
         try:
@@ -45,6 +57,6 @@ class RequestGate:
         self._is_open.set()
 
     def _check_idle(self) -> None:
-        if self._report_idle is not None and not self._running_count:
+        if self._report_idle is not None and not self._running_count and not self._sequence_tids:
             report_idle, self._report_idle = self._report_idle, None
             report_idle()

@@ -9,7 +9,12 @@ import stat
 
 from xxhash import xxh3_128
 
-from tideover.filesystem.references import FileReference, has_locks, resolve_reference
+from tideover.filesystem.references import (
+    FileReference,
+    has_locks,
+    list_ancestors,
+    resolve_reference,
+)
 from tideover.image.contents import (
     PagePlan,
     list_data_ranges,
@@ -107,7 +112,8 @@ class FileTable:
         """
         key = (status.st_dev, status.st_ino)
         if self.is_on_mount(status.st_dev):
-            return self._add_mount_file(status.st_ino, path)
+            ancestors = list_ancestors(access_path) if stat.S_ISDIR(status.st_mode) else ()
+            return self._add_mount_file(FileReference(status.st_ino, path, ancestors))
         if key in self._indices:
             return self._indices[key]
         if status.st_dev in self._directories or path.endswith(DELETED_SUFFIX):
@@ -118,7 +124,7 @@ class FileTable:
         """Return the index of the file of `mapping`, or None if only mappings can reach it."""
         path = mapping.name.replace(b"\\012", b"\n")
         if self.is_on_mount(mapping.device):
-            return self._add_mount_file(mapping.inode, path)
+            return self._add_mount_file(FileReference(mapping.inode, path))
         if (index := self._indices.get((mapping.device, mapping.inode))) is not None:
             return None if index in self._mapped_only_indices else index
         if path.endswith(DELETED_SUFFIX) or not path.startswith(b"/"):
@@ -140,8 +146,7 @@ class FileTable:
         self.files.append(file)
         return self._indices[key]
 
-    def _add_mount_file(self, inode: int, path: bytes) -> int:
-        reference = FileReference(inode, path)
+    def _add_mount_file(self, reference: FileReference) -> int:
         if reference not in self._indices:
             self._append_file(reference, MountFile(reference))
         return self._indices[reference]

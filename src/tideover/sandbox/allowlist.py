@@ -7,6 +7,7 @@ import re
 import signal
 import socket
 import struct
+import termios
 import time
 
 from tideover.sandbox.isolation import SOCKET_CALLS
@@ -19,6 +20,7 @@ from tideover.tracing.batch import END_CALL
 from tideover.tracing.file_calls import SIZED_CALLS, WRITE_FLAGS, WRITING_CALLS
 from tideover.tracing.file_identities import LISTING_CALLS, STATUS_CALLS
 from tideover.tracing.kills import PR_SET_PDEATHSIG, SIGNAL_INDICES
+from tideover.tracing.shared_calls import LOCK_COMMANDS, MAX_UNSPLIT_BYTES
 from tideover.tracing.tracer import ENDING_CALLS
 from tideover.tracing.virtual_cpu import FAULTING_MARKER
 
@@ -122,6 +124,8 @@ _CPU_CLOCKS, _TIMER_ABSTIME = (time.CLOCK_PROCESS_CPUTIME_ID, time.CLOCK_THREAD_
 _UNOBSERVED_MAP_FLAGS = mmap.MAP_ANONYMOUS | mmap.MAP_DENYWRITE
 # A shorter timeout is not worth a stop at each call. It counts from its first interruption.
 _MIN_OBSERVED_TIMEOUT_MS = 1000
+# The streams of C++ write two buffers in each call, which a stop would slow down.
+_MIN_OBSERVED_BUFFER_COUNT = 3
 _SEMAPHORE_OPERATION = struct.Struct("4xH")  # sem_flg of struct sembuf
 _SEM_UNDO, _MAX_OPERATION_COUNT = 0x1000, 1 << 16
 
@@ -136,6 +140,7 @@ def create_filter(is_restored: bool, clock_cookie: int) -> bytes:
         **dict.fromkeys(_PRIVILEGED_CALLS, Rule(FAIL + errno.EPERM)),
         **dict.fromkeys(_REFUSED_OBJECTS, Rule(_REFUSE)),
         **dict.fromkeys((*WRITING_CALLS, *SIZED_CALLS, *AFFINITY_CALLS), Rule(_OBSERVE)),
+        **dict.fromkeys(_parse_calls("flock getcwd pwritev2"), Rule(_OBSERVE)),
         **_create_argument_rules(),
         **dict.fromkeys(
             _parse_calls("rt_sigpending rt_sigqueueinfo rt_sigtimedwait semop semtimedop"),
@@ -191,6 +196,8 @@ def _create_argument_rules() -> dict[int, Rule]:
         ),
     )
     other_clocks = Case(0, Comparison.HAS_ANY_BIT, _SIGN_BIT, _OBSERVE)  # Those of a given id.
+    large_buffer = Rule(ALLOW, (Case(2, Comparison.AT_LEAST, MAX_UNSPLIT_BYTES + 1, _OBSERVE),))
+    long_vector = Rule(ALLOW, (Case(2, Comparison.AT_LEAST, _MIN_OBSERVED_BUFFER_COUNT, _OBSERVE),))
     new_namespaces = _CLONE_NAMESPACES | _CLONE_NEWTIME
     return {
         **{
@@ -201,7 +208,14 @@ def _create_argument_rules() -> dict[int, Rule]:
             _REFUSE, (Case(0, Comparison.HAS_ANY_BIT, _CLONE_NAMESPACES, forbidden), *sharing_cases)
         ),
         Call.UNSHARE: Rule(_REFUSE, (Case(0, Comparison.HAS_ANY_BIT, new_namespaces, forbidden),)),
-        Call.FCNTL: Rule(ALLOW, _match_values(1, (_F_SETLEASE, _F_NOTIFY), _REFUSE)),
+        Call.FCNTL: Rule(
+            ALLOW,
+            _match_values(1, (_F_SETLEASE, _F_NOTIFY), _REFUSE)
+            + _match_values(1, LOCK_COMMANDS, _OBSERVE),
+        ),
+        Call.IOCTL: Rule(ALLOW, _match_values(1, (termios.FIONREAD,), _OBSERVE)),
+        **dict.fromkeys((Call.WRITE, Call.PWRITE64), large_buffer),
+        **dict.fromkeys((Call.WRITEV, Call.PWRITEV), long_vector),
         Call.PRCTL: Rule(
             FAIL + errno.EINVAL,
             _match_values(0, (PR_SET_PDEATHSIG,), _OBSERVE)

@@ -17,7 +17,7 @@ from typing import NamedTuple
 from tideover.filesystem.references import CallKind, FileCall, interrupt_call
 from tideover.support import procfs
 from tideover.support.libc import Call, call_kernel, read_file_identity
-from tideover.tracing import arch, ptrace
+from tideover.tracing import arch, ptrace, shared_calls
 from tideover.tracing.arch import SYSTEM_CALL_INSTRUCTION
 from tideover.tracing.file_calls import WRITING_CALLS
 from tideover.tracing.file_identities import LISTING_CALLS, STATUS_CALLS
@@ -33,7 +33,7 @@ _NAME_CALLS = {
     *WRITING_CALLS, *STATUS_CALLS, *LISTING_CALLS, Call.ACCESS, Call.CHDIR, Call.EXECVE,
     Call.EXECVEAT, Call.FACCESSAT, Call.FACCESSAT2, Call.READLINK, Call.READLINKAT,
 }  # fmt: skip
-_KCMP_FILE, _RWF_APPEND, _ALL_BITS = 0, 0x10, (1 << 64) - 1
+_KCMP_FILE, _ALL_BITS = 0, (1 << 64) - 1
 
 
 class _BlockedCall(NamedTuple):
@@ -98,7 +98,9 @@ class CallRestarts:
                 others = (item for tid, item in calls.items() if tid != tracee.tid)
                 if call.number in _NAME_CALLS:
                     file_call = FileCall(tracee.tid, CallKind.NAMES)
-                elif tracee.needs_exit_stop or (transfer := _describe_transfer(call)) is None:
+                elif (tracee.needs_exit_stop and not tracee.is_appending) or (
+                    transfer := _describe_transfer(call)
+                ) is None:
                     continue
                 else:
                     file_call = transfer
@@ -130,6 +132,7 @@ class CallRestarts:
                 return False
         elif registers.result in (file_call.byte_count, *ptrace.RESTART_RESULTS):
             return False  # Only a readahead has failed.
+        shared_calls.end_append(tracee)
         address = call.return_address - len(SYSTEM_CALL_INSTRUCTION)
         if call.moves_position and registers.result > 0:
             arguments = (call.descriptor, -registers.result, os.SEEK_CUR)
@@ -165,6 +168,6 @@ def _describe_transfer(call: _BlockedCall) -> FileCall | None:
     if file_type != stat.S_IFREG or device != read_file_identity(b"/").device:
         return None
     kind = CallKind.WRITE if call.number in _WRITE_CALLS else CallKind.READ
-    if call.number == Call.PWRITEV2 and call.arguments[5] & _RWF_APPEND:
+    if call.number == Call.PWRITEV2 and call.arguments[5] & shared_calls.RWF_APPEND:
         kind = CallKind.APPEND
     return FileCall(call.tid, kind, inode, byte_count)

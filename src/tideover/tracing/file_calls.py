@@ -45,6 +45,8 @@ WRITING_CALLS: dict[int, tuple[int | None, int | None]] = {
 # The index of the descriptor that a call reads up to the kernel's cached size.
 SIZED_CALLS: dict[int, int] = {
     Call.COPY_FILE_RANGE: 0,
+    Call.FCNTL: 0,  # Only for a lock.
+    Call.IOCTL: 0,  # Only FIONREAD.
     Call.LSEEK: 0,  # Only with SEEK_END.
     Call.MMAP: 4,
     Call.SENDFILE: 1,
@@ -86,7 +88,7 @@ def check_write(tid: int, registers: Registers) -> int | RepeatedCall:
     number, result = registers.call_number, registers.result
     if result not in (-errno.EROFS, -errno.EXDEV):
         return result
-    path = _resolve_path(tid, registers)
+    path = resolve_path(tid, registers, *WRITING_CALLS[number])
     parent = os.path.dirname(path)
     is_read_only = os.path.isdir(parent) and os.statvfs(parent).f_flag & os.ST_RDONLY
     is_device = parent == b"/dev" and os.path.lexists(path)  # As for a user without privileges.
@@ -141,9 +143,10 @@ def is_reading_open(registers: Registers) -> bool:
     return is_open and not registers.arguments[get_path_index(registers) + 1] & WRITE_FLAGS
 
 
-def _resolve_path(tid: int, registers: Registers) -> bytes:
-    """Return the absolute path that the call changes. Only its last name may be a link."""
-    directory_index, path_index = WRITING_CALLS[registers.call_number]
+def resolve_path(
+    tid: int, registers: Registers, directory_index: int | None, path_index: int | None
+) -> bytes:
+    """Return the absolute path in these arguments. Only its last name may be a link."""
     path = b"" if path_index is None else read_text(tid, registers.arguments[path_index])
     if not path.startswith(b"/"):
         descriptor = _AT_FDCWD

@@ -10,7 +10,7 @@ import msgspec
 
 from tideover.errors import CorruptDataError
 from tideover.support.libc import Call, read_memory, write_memory
-from tideover.tracing import arch, file_calls, kills, ptrace, waits
+from tideover.tracing import arch, file_calls, kills, ptrace, shared_calls, waits
 from tideover.tracing.arch import Registers
 from tideover.tracing.cpu_clocks import CpuClocks, CpuTimes
 from tideover.tracing.file_identities import (
@@ -113,10 +113,18 @@ class ObservedCalls:
         elif file_calls.is_reading_open(registers):
             with contextlib.suppress(OSError):  # The call itself fails with an invalid address.
                 self._open_corrected_file(tracee, registers)
+        elif number in shared_calls.APPENDING_CALLS:
+            shared_calls.begin_append(tracee, registers)
+        elif number in shared_calls.RENAMING_CALLS:
+            tracee.exit_handler = functools.partial(shared_calls.check_rename, tid)
+        elif number == Call.FLOCK:
+            shared_calls.redirect_directory_lock(tracee, registers)
+        elif number == Call.GETCWD:
+            shared_calls.redirect_path_query(tracee, registers)
         elif number in file_calls.WRITING_CALLS:
             tracee.exit_handler = functools.partial(file_calls.check_write, tid)
         elif number in file_calls.SIZED_CALLS:
-            size = file_calls.refresh_size(tid, registers)
+            size = shared_calls.prepare_sized_call(tid, registers)
             if size is not None and number == Call.LSEEK:
                 descriptor, offset = registers.arguments[:2]
                 tracee.replace_arguments(registers, (descriptor, size + offset, os.SEEK_SET))

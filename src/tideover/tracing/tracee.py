@@ -63,6 +63,7 @@ class Tracee:
         is_held: Whether the thread stays in a PTRACE_EVENT_STOP for a freeze.
         is_interrupted: Whether PTRACE_INTERRUPT has been sent since its last stop.
         is_group_stopped: Whether a stop signal of the program has stopped its process.
+        is_appending: Whether the file server has been told that its call is an append.
         vfork_child: The process for whose exec or exit the thread waits.
         burst_end_time: Until then each call has an exit stop, since signals arrive from outside.
     """
@@ -70,6 +71,7 @@ class Tracee:
     def __init__(self, pid: int, tid: int) -> None:
         self.pid, self.tid = pid, tid
         self.is_held = self.is_interrupted = self.is_group_stopped = False
+        self.is_appending = False
         self.vfork_child: int | None = None
         self.burst_end_time = 0.0
         self.wait: Wait | None = None
@@ -120,9 +122,13 @@ class Tracee:
             self.wait = Wait(waits.find_deadline(self.pid, registers, has_started=False))
             self._substitution = _Substitution(registers)
 
-    def replace_arguments(self, registers: Registers, arguments: tuple[int, ...]) -> None:
-        """At the entry of a call, change its arguments until its exit."""
+    def replace_arguments(
+        self, registers: Registers, arguments: tuple[int, ...], number: int | None = None
+    ) -> None:
+        """At the entry of a call, change its arguments, and perhaps its number, until its exit."""
         self._substitution = _Substitution(registers)
+        if number is not None:
+            registers = registers._replace(call_number=number)
         arch.write_registers(self.tid, registers.replace_arguments(arguments))
 
     def record_wait(self, registers: Registers) -> Wait | None:

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from tideover.errors import ProgramError, RetryError, StopTimeoutError
 from tideover.support import procfs
 from tideover.support.libc import Call
-from tideover.tracing import arch, kills, ptrace, safe_points, virtual_cpu
+from tideover.tracing import arch, kills, ptrace, safe_points, shared_calls, virtual_cpu
 from tideover.tracing.affinity import AFFINITY_CALLS, HiddenAffinities
 from tideover.tracing.arch import BATCH_SYSTEM_CALL_OFFSET, Registers
 from tideover.tracing.batch import CONTROL_ADDRESSES, CallBatch
@@ -369,6 +369,8 @@ class Tracer:
         return self._tracees[tid]
 
     def _forget_thread(self, tid: int) -> None:
+        if tid in self._tracees:
+            shared_calls.end_append(self._tracees[tid])
         for table in (self._tracees, self._refusals, self._vdso_exits, self._trees.processes):
             table.pop(tid, None)
         self._root_pids.discard(tid)
@@ -406,6 +408,7 @@ class Tracer:
                 self._forget_thread(former_tid)
             self._starting_pids.discard(tid)
             self._vdso_exits.pop(tid, None)
+            shared_calls.end_append(tracee)  # Another thread's exec has killed the main thread.
             self._tracees[tid] = Tracee(tid, tid)
             if self._cpu:
                 virtual_cpu.enable_faulting_after_exec(self._statuses, tid)

@@ -55,11 +55,13 @@ def restore_descriptors(
         ]
         for indices in _join_groups(kind_groups, restoration.files.batch_size):
             _install_batch(kind, indices, users, restoration)
+    if any(entry.locks for _, table in tables for entry in table):
+        calls.run()  # `add_lock_call` inspects the installed descriptor.
     for thread, table in tables:
         calls.close_channel(thread)
         for entry in table:
             for lock in entry.locks:
-                add_lock_call(calls.get_batch(thread), entry.number, lock)
+                add_lock_call(calls.get_batch(thread), thread.tid, entry.number, lock)
     calls.run()
 
     def duplicate_description(index: int) -> int:

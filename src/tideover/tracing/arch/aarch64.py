@@ -159,6 +159,7 @@ def write_registers(tid: int, registers: Registers) -> None:
             ptrace.write_register_set(tid, _SYSTEM_CALL_NOTE, struct.pack("i", -1))
     elif stop in (CallStop.ENTRY, CallStop.SECCOMP):
         registers = registers._replace(result=registers.first_argument)
+        ptrace.write_register_set(tid, _SYSTEM_CALL_NOTE, struct.pack("i", registers.call_number))
     elif stop == CallStop.NONE and registers.result in RESTART_RESULTS:
         address = registers.instruction_pointer - _INSTRUCTION_BYTES
         registers = registers.prepare_call(address, registers.x8, ())

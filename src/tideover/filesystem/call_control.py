@@ -1,0 +1,30 @@
+"""What the tracer tells the file server about a system call, since no request of FUSE shows it.
+
+These functions run in a process whose root directory is the mount. `call_requests.py` serves them.
+"""
+
+import enum
+import struct
+
+from tideover.filesystem.references import control_server
+
+CONTROL_RECORD = struct.Struct("<IIQQ")  # A `Command`, a thread's id, an inode and a byte count.
+CONTROL_IOCTL = 3 << 30 | CONTROL_RECORD.size << 16 | 0x7705  # _IOWR('w', 5, CONTROL_RECORD)
+# _IO('w', 6), on a directory. The argument is the operation of flock(2).
+LOCK_DIRECTORY_IOCTL = 0x7706
+# This extended attribute of a directory is its present path, with a final null byte.
+PATH_ATTRIBUTE = b"to.path"
+
+
+class Command(enum.IntEnum):
+    CHECK_RENAME = 1  # Whether the kernel has mistaken a concurrent rename for a second link.
+    BEGIN_APPEND = 2  # The thread's next writes to the inode are one append of the byte count.
+    END_APPEND = 3
+    PREPARE_MAPPING = 4
+    PREPARE_COPY = 5  # The kernel is about to read the inode through its page cache.
+
+
+def send_command(command: Command, tid: int, inode: int = 0, byte_count: int = 0) -> bool:
+    """Return the answer to `CHECK_RENAME`, or False."""
+    record = CONTROL_RECORD.pack(command, tid, inode, byte_count)
+    return bool(control_server(CONTROL_IOCTL, record)[0])
