@@ -1,6 +1,10 @@
+import contextlib
+
 import pytest
 
 from tests.filesystem.harness import Job
+from tests.harness.driver import JobDriver
+from tests.harness.sandbox_job import SandboxJob
 
 
 @pytest.fixture
@@ -25,3 +29,10 @@ def job(kernel_support, tmp_path, is_old_kernel):
     (job.directory / "home").mkdir()
     with job:
         yield job
+
+
+@pytest.fixture
+def sandbox_job(kernel_support, tmp_path, job_root):
+    with contextlib.closing(JobDriver(tmp_path, job_root)) as driver:
+        yield SandboxJob(driver)
+    driver.print_logs()

@@ -1,21 +1,9 @@
 """The run directory under `tideover run`, with real images and the real store."""
 
-import contextlib
 import sys
 from pathlib import Path
 
-import pytest
-
 from tests.harness.commands import read_files
-from tests.harness.driver import JobDriver
-from tests.harness.sandbox_job import SandboxJob
-
-
-@pytest.fixture
-def sandbox_job(kernel_support, tmp_path, job_root):
-    with contextlib.closing(JobDriver(tmp_path, job_root)) as driver:
-        yield SandboxJob(driver)
-    driver.print_logs()
 
 
 def test_files_of_all_kinds_equal_mpiexec_through_faults(sandbox_job):

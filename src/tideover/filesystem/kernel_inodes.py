@@ -34,6 +34,8 @@ class KernelInode:
         own_stripe_indices: Recently written stripes that another home has assigned to this group.
         may_be_cached: That home has had a session of the file, so each write must announce itself.
         extended_size: Another group has raised the kernel's size to this, since any truncation.
+        page_read_count: The reads that have filled the kernel's cache.
+        dropped_read_count: That count at the start of the last invalidation of the whole file.
     """
 
     attributes: Attributes
@@ -44,6 +46,8 @@ class KernelInode:
     own_stripe_indices: tuple[int, ...] = ()
     may_be_cached: bool = False
     extended_size: int = 0
+    page_read_count: int = 0
+    dropped_read_count: int = 0
 
     def get_input_path(self) -> bytes | None:
         """Return the host's file, if this group may read it in place."""

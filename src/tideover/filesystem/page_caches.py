@@ -98,6 +98,7 @@ class PageCaches:
 
     async def register_read(self, inode: int, session: CacheSession) -> None:
         """Call before the kernel caches pages of `inode`."""
+        self._context.kernel[inode].page_read_count += 1
         await self.register_session(inode)
         if session.is_copy_only and session.has_mapping and not self._context.is_restoring:
             await self._send_session(inode, session, is_copy_only=False)
@@ -160,6 +161,13 @@ class PageCaches:
         """Write back and drop the pages, if the session is open. Return whether it is."""
         is_open = await self.is_session_open(inode, token)
         if is_open and (session := (known := self._context.kernel[inode]).session):
+            read_count, is_whole_flush = (
+                known.page_read_count,
+                (offset, size) == (0, MAX_FILE_BYTES),
+            )
+            may_have_pages = read_count > known.dropped_read_count or session.has_cached_writes
+            if is_whole_flush and not may_have_pages and not last_byte:
+                return True
             session.is_invalidated = True
             if not size:
                 known.extended_size = min(known.extended_size, offset)
@@ -167,6 +175,8 @@ class PageCaches:
                 known.extended_size = max(known.extended_size, offset + size)
                 await self._context.device.extend_file(inode, offset + size, last_byte)
             await self._context.device.invalidate_pages(inode, offset, size)
+            if is_whole_flush:
+                known.dropped_read_count = max(known.dropped_read_count, read_count)
         return is_open
 
     @remote
@@ -178,7 +188,7 @@ class PageCaches:
 
     @remote
     async def add_session(
-        self, inode: int, group: int, token: int, is_writable: bool, is_copy_only: bool
+        self, inode: int, group: int, token: int, is_writable: bool, is_copy_only: bool = False
     ) -> None:
         self._registrations.setdefault(inode, {})
         registrations = self._registrations.modify(inode)
@@ -208,7 +218,7 @@ class PageCaches:
                     other_group, self.is_session_open, inode, other.token
                 ):
                     return False
-            await self.add_session(inode, group, token, True, False)
+            await self.add_session(inode, group, token, True)
         return True
 
     @remote

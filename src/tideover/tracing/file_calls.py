@@ -64,10 +64,13 @@ def refresh_size(tid: int, registers: Registers) -> int | None:
     with contextlib.suppress(OSError):  # The call itself fails then.
         device, _, file_type = read_file_identity(link_path)
         if file_type == stat.S_IFREG and device == read_file_identity(b"/").device:
-            size = os.stat(link_path).st_size
-            # The kernel discards a reply if it has applied an older one since the request.
-            while registers.call_number != Call.LSEEK and read_cached_size(link_path) < size:
-                size = min(size, os.stat(link_path).st_size)
+            low = high = size = os.stat(link_path).st_size
+            # The kernel discards a reply if it has applied or dropped attributes since the request.
+            while registers.call_number != Call.LSEEK and not (
+                low <= read_cached_size(link_path) <= high
+            ):
+                size = os.stat(link_path).st_size
+                low, high = min(low, size), max(high, size)
             return size
     return None
 

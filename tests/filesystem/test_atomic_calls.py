@@ -1,0 +1,118 @@
+"""The calls that the kernel would decide from its own cache."""
+
+import json
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.filesystem.concurrent_operations import check_history
+from tests.filesystem.harness import wait_until
+from tideover.filesystem.records import Placement
+
+PROGRAMS = Path(__file__).with_name("programs")
+CONTROL_IMPORT = "from tideover.filesystem.call_control import Command, send_command"
+
+
+def test_concurrent_calls_have_one_order_through_faults(sandbox_job):
+    sandbox_job.add_programs(PROGRAMS / "concurrent_calls.py")
+    sandbox_job.start(3, 1, "concurrent_calls.py", 0, 600)
+    sandbox_job.run_through_faults()
+    sandbox_job.finish()
+    history = json.loads(sandbox_job.job.read_output()["history.json"])
+    assert len(history) == 600
+    check_history(history)
+
+
+@pytest.mark.parametrize(
+    ("calls", "links", "log_runs"),
+    [
+        ([[["rename", "a", "b", 0], None]] * 2, {"b": "target"}, []),
+        ([[["lock", "d"], None]] * 2, {"a": "target"}, []),
+        ([[["append", 2, 1, False], 2]] * 2, {"a": "target"}, [[0, 1], [1, 2], [0, 1]]),
+    ],
+)
+def test_checker_rejects_calls_that_are_not_atomic(calls, links, log_runs):
+    history = [[[[["symlink", "a", "target"], None]], {"a": "target"}, []]]
+    check_history(history)
+    with pytest.raises(AssertionError, match="round 1"):
+        check_history([*history, [calls, links, log_runs]])
+
+
+def test_calls_after_another_nodes_change_equal_mpiexec(sandbox_job):
+    sandbox_job.add_programs(PROGRAMS / "stale_caches.py")
+    sandbox_job.start(2, 1, "stale_caches.py")
+    sandbox_job.finish()
+    sandbox_job.assert_equal_to_mpiexec(sys.executable, "stale_caches.py")
+
+
+def test_directories_and_their_locks_equal_mpiexec_through_faults(sandbox_job):
+    sandbox_job.add_programs(PROGRAMS / "stale_caches.py")
+    sandbox_job.start(2, 1, "stale_caches.py", "restored")
+    sandbox_job.run_through_faults()
+    sandbox_job.finish()
+    sandbox_job.assert_equal_to_mpiexec(sys.executable, "stale_caches.py", "restored")
+
+
+@pytest.mark.parametrize("link_count", [1, 2])
+@pytest.mark.parametrize("function", ["rename", "link"])
+def test_rename_between_the_kernels_lookups_is_detected(job, function, link_count):
+    """Group 0 waits for group 2 after its lookup of the source. A link is no race."""
+    directory, placement = job[0].run("os.stat('.').st_ino"), Placement(0, 3)
+    names = {placement.get_entry_owner(directory, b"%d" % index): index for index in range(50)}
+    paths = {"old": str(names[0]), "new": str(names[2])}
+    job[1].run("Path(old).touch()", **paths)
+    if link_count == 2:
+        job[1].run("os.link(old, 'other')")
+    job[1].run("os.path.exists(new)")
+    job.groups[0].run_command("drop_connections", (2,))
+    job.unreachable_groups.add(2)
+    job[0].start("os.rename(old, new)", **paths)
+    wait_until(job.count_deferred_requests)
+    job.unreachable_groups.clear()
+    job[1].run(f"os.{function}(old, new)")
+    job.make_reachable()
+    job[0].get_result()
+    has_race = job[0].run(f"{CONTROL_IMPORT}\nsend_command(Command.CHECK_RENAME, os.getpid())")
+    assert has_race == (function == "rename")
+
+
+def test_restore_keeps_the_parents_of_a_removed_directory(job):
+    job[0].run("os.makedirs('work/case'); os.chdir('work/case'); os.rmdir('../case')")
+    job[1].run("os.rmdir('work')")
+    job[0].run("os.mkdir('../../work')")
+    source = "[os.stat(path).st_ino for path in ('.', '..', '../..')]"
+    expected = job[0].run(source)
+    for _ in range(2):
+        job.take_over(0)
+        assert job[0].run(source) == expected
+
+
+def test_restore_keeps_the_size_to_which_another_group_has_extended_a_mapped_file(job):
+    job[0].run("Path('f').write_bytes(bytes(4096))")
+    job[1].run("files['f'] = os.open('f', os.O_RDONLY)")
+    job[1].run("mapping = mmap.mmap(files['f'], 0, prot=mmap.PROT_READ); mapping[0]")
+    image = job[1].run("operations.capture_image(files)")  # Its `stat` would refresh the size.
+    job[0].run("os.pwrite(os.open('f', os.O_WRONLY), b'x', 8191)")
+    checkpoint = job.groups[1].run_command("save", image.references)
+    saved = job.take_checkpoint()
+    saved[1].segments, saved[1].blocks = checkpoint
+    saved[1].rank_images[0].restore_source = "size = os.fstat(files['f']).st_size"
+    job.roll_back(saved)
+    assert job[1].run("size") == 8192
+
+
+@pytest.mark.parametrize("path", ["shared", "../private"])
+def test_write_back_keeps_a_time_that_was_set_after_the_mapped_write(job, path):
+    job[0].run("Path(path).write_bytes(bytes(4096)); f = os.open(path, os.O_RDWR)", path=path)
+    job[0].run("mapping = mmap.mmap(f, 0); mapping[0] = 1; os.utime(path, (1000, 1000))")
+    assert job[0].run("mapping.flush(); os.stat(path).st_mtime") == 1000
+
+
+@pytest.mark.parametrize("group", [0, 1])
+def test_time_of_a_mapped_write_does_not_depend_on_its_write_back(job, group):
+    job[0].run("Path('f').write_bytes(bytes(4096)); os.utime('f', (1000, 1000))")
+    job[0].run("mapping = mmap.mmap(os.open('f', os.O_RDWR), 0); mapping[0] = 1")
+    time_ns = job[group].run("os.stat('f').st_mtime_ns")
+    job[0].run("mapping.flush()")
+    assert job[group].run("os.stat('f').st_mtime_ns") == time_ns != 1000 * 10**9
