@@ -138,7 +138,7 @@ class RankTrees:
         self.is_frozen = True
         self.binding.suspend()
         try:
-            return self._sandbox.tracer.freeze(FREEZE_TIMEOUT_SECONDS)
+            return self._sandbox.tracer.freeze(FREEZE_TIMEOUT_SECONDS, restarts_calls=True)
         except RetryError:
             self.thaw()
             raise

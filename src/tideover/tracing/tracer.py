@@ -199,14 +199,18 @@ class Tracer:
         """
         self._exit_callbacks[pid] = callback
 
-    def freeze(self, timeout_seconds: float) -> dict[int, StoppedProcess]:
+    def freeze(
+        self, timeout_seconds: float, *, restarts_calls: bool = False
+    ) -> dict[int, StoppedProcess]:
         """Stop every thread, and return the live processes, parents first.
 
-        After a `RetryError` they run again. Frozen trees can be frozen again.
+        After a `RetryError` they run again. Frozen trees can be frozen again. With
+        `restarts_calls`, threads leave the file calls that wait for the store. That asks the file
+        server, for whose answer `timeout_seconds` does not hold.
         """
         self._is_freezing = True
         try:
-            self._hold_threads(timeout_seconds)
+            self._hold_threads(timeout_seconds, restarts_calls)
             return self._collect_processes()
         except RetryError:
             self.thaw()
@@ -253,7 +257,7 @@ class Tracer:
             processes = self._trees.processes.values()
             virtual_cpu.enable_faulting(item for one in processes for item in one.threads.values())
 
-    def _hold_threads(self, timeout_seconds: float) -> None:
+    def _hold_threads(self, timeout_seconds: float, restarts_calls: bool) -> None:
         deadline = time.monotonic() + timeout_seconds
         while True:
             self._handle_statuses()
@@ -275,7 +279,7 @@ class Tracer:
                 break
             if not self._statuses.wait_until_readable(_EXIT_POLL_SECONDS):
                 self._check_main_threads(running)
-                if self._restarts.interrupt_calls(running):
+                if restarts_calls and self._restarts.interrupt_calls(running):
                     deadline = max(deadline, time.monotonic() + _RESTART_SECONDS)
             if running and time.monotonic() > deadline:
                 raise StopTimeoutError(
