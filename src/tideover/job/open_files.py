@@ -58,9 +58,10 @@ def list_descriptors() -> list[Descriptor]:
     descriptors = []
     for number in procfs.list_descriptors("self"):
         with contextlib.suppress(OSError):  # That of the listing is closed.
-            if number < limit and stat.S_ISREG((status := os.fstat(number)).st_mode):
+            is_own_device = (status := os.fstat(number)).st_dev == device
+            # A program may have lowered the limit, and the runtime opens none of the job's files.
+            if stat.S_ISREG(status.st_mode) and (is_own_device or number < limit):
                 path = os.readlink(b"/proc/self/fd/%d" % number)
-                is_own_device = status.st_dev == device
                 descriptor = Descriptor(
                     number,
                     path.removesuffix(_DELETED_SUFFIX),
