@@ -56,7 +56,7 @@ print("no line end", end="")
     files = read_files(job.output_path)
     assert files["attribute"] == files["thread"] == gzip.decompress(files["global.gz"]) == b"text"
     assert b"Model" in files["pickle"]
-    assert job.launcher.stdout == "no line end\n"
+    assert job.launcher.stdout == "no line end"
 
 
 def test_status_and_refusals_do_not_disturb_a_running_job(job):
