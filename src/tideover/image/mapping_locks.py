@@ -3,24 +3,28 @@
 No `fdinfo` lists them, and /proc/locks omits those of an exited process. So the files are probed.
 """
 
+import contextlib
 import fcntl
 import os
 import stat
 import struct
 from collections import defaultdict
+from collections.abc import Iterator
 
 from tideover.filesystem.references import FileLock, LockKind
 from tideover.image.contents import open_descriptor
 from tideover.image.records import Image, OpenFile, SavedFile
+from tideover.support.libc import copy_descriptor
 
 _FLOCK = struct.Struct("hhqqi4x")
 _DESCRIPTION_OWNER = -1  # The l_pid of a lock of F_OFD_SETLK.
+_Holder = tuple[int, int, list[FileLock]]  # A process, its descriptor, and the description's locks.
 
 
 def save_mapping_locks(image: Image) -> None:
     """Set `mapping_locks` of each mapped file that a name or a descriptor reaches."""
     paths = {index: path for path, index in image.links}
-    known_locks: dict[int, list[FileLock]] = defaultdict(list)
+    holders: dict[int, dict[int, _Holder]] = defaultdict(dict)  # By file, then by description.
     mapped_indices: set[int | None] = set()
     for process in image.processes:
         if process.state is None:
@@ -29,13 +33,15 @@ def save_mapping_locks(image: Image) -> None:
         for entry in process.state.descriptors:
             if isinstance(state := image.descriptions[entry.description].state, OpenFile):
                 paths.setdefault(state.file, b"/proc/%d/fd/%d" % (process.pid, entry.number))
-                known_locks[state.file] += entry.locks
+                if locks := [lock for lock in entry.locks if lock.kind != LockKind.POSIX]:
+                    holders[state.file][entry.description] = process.pid, entry.number, locks
     for index in paths.keys() & mapped_indices:
         if isinstance(file := image.files[index], SavedFile) and stat.S_ISREG(file.mode):
-            with open_descriptor(paths[index], os.O_RDONLY) as descriptor:
-                known = {_get_key(lock) for lock in known_locks[index]}
-                locks = (*_probe_whole_file(descriptor), *_probe_ranges(descriptor))
-                file.mapping_locks = [lock for lock in locks if _get_key(lock) not in known]
+            with contextlib.ExitStack() as stack:
+                for holder in holders[index].values():
+                    stack.enter_context(_suspend_locks(*holder))
+                descriptor = stack.enter_context(open_descriptor(paths[index], os.O_RDONLY))
+                file.mapping_locks = [*_probe_whole_file(descriptor), *_probe_ranges(descriptor)]
 
 
 def take_mapping_locks(descriptor: int, locks: list[FileLock]) -> None:
@@ -52,8 +58,26 @@ def needs_write_access(locks: list[FileLock]) -> bool:
     return any(lock.kind != LockKind.FLOCK and lock.lock_type == fcntl.F_WRLCK for lock in locks)
 
 
-def _get_key(lock: FileLock) -> tuple[int, ...]:
-    return lock.kind, lock.lock_type, lock.start, lock.length
+@contextlib.contextmanager
+def _suspend_locks(pid: int, number: int, locks: list[FileLock]) -> Iterator[None]:
+    """Release the `locks` of a frozen process's descriptor, which could hide equal shared ones."""
+
+    @contextlib.contextmanager
+    def borrow_descriptor() -> Iterator[int]:
+        descriptor = copy_descriptor(pid, number)
+        try:
+            yield descriptor
+        finally:
+            os.close(descriptor)
+
+    with borrow_descriptor() as descriptor:
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+        fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, _FLOCK.pack(fcntl.F_UNLCK, os.SEEK_SET, 0, 0, 0))
+    try:
+        yield
+    finally:
+        with borrow_descriptor() as descriptor:
+            take_mapping_locks(descriptor, locks)
 
 
 def _probe_whole_file(descriptor: int) -> list[FileLock]:
