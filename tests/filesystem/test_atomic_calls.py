@@ -116,3 +116,35 @@ def test_time_of_a_mapped_write_does_not_depend_on_its_write_back(job, group):
     time_ns = job[group].run("os.stat('f').st_mtime_ns")
     job[0].run("mapping.flush()")
     assert job[group].run("os.stat('f').st_mtime_ns") == time_ns != 1000 * 10**9
+
+
+@pytest.mark.xfail(strict=True, reason="KB-15: the kernel adds the count to its own stale size")
+def test_offset_after_an_append_is_the_end_of_the_file(job):
+    for group in (0, 1):
+        job[group].run("log = os.open('log', os.O_WRONLY | os.O_CREAT | os.O_APPEND)")
+    job[0].run("os.write(log, b'first')")
+    assert job[1].run("os.write(log, b'second'); os.lseek(log, 0, os.SEEK_CUR)") == 11
+
+
+@pytest.mark.xfail(strict=True, reason="KB-15: no tracer sees a writev of one or two buffers")
+def test_large_append_of_two_buffers_is_atomic(job):
+    """The second buffer is a page that group 0 must fetch from group 2."""
+    job[2].run("Path('page').write_bytes(b'0' * 4096)")
+    for group in (0, 1):
+        job[group].run("log = os.open('log', os.O_WRONLY | os.O_CREAT | os.O_APPEND)")
+    job[0].run("page = mmap.mmap(os.open('page', os.O_RDONLY), 0, prot=mmap.PROT_READ)")
+    job.groups[0].run_command("drop_connections", (2,))
+    job.unreachable_groups.add(2)
+    job[0].start("os.writev(log, [b'0' * (1 << 20), page])")
+    wait_until(job.count_deferred_requests)
+    job[1].run("os.write(log, b'1')")
+    job.make_reachable()
+    job[0].get_result()
+    assert job[1].run("Path('log').read_bytes().index(b'1')") == (1 << 20) + 4096
+
+
+@pytest.mark.xfail(strict=True, reason="KB-15: the kernel resolves `..` without a request")
+def test_parent_of_a_directory_that_another_group_has_moved_is_the_new_one(job):
+    job[0].run("os.makedirs('old/inner'); os.mkdir('new'); os.chdir('old/inner')")
+    expected = job[1].run("os.rename('old/inner', 'new/inner'); os.stat('new').st_ino")
+    assert job[0].run("os.stat('..').st_ino") == expected
