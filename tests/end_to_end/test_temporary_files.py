@@ -22,8 +22,8 @@ temporary = pathlib.Path(os.environ["TMPDIR"])
 (temporary / "removed").write_text("a")
 (temporary / "removed").unlink()
 (temporary / "link").symlink_to("removed")
-home_cache, named_cache = pathlib.Path.home() / ".cache", pathlib.Path(os.environ["MPLCONFIGDIR"])
-for directory in (home_cache, named_cache, temporary / "__pycache__", pathlib.Path("/dev/shm")):
+home_cache = pathlib.Path(os.environ["XDG_CACHE_HOME"])
+for directory in (home_cache, temporary / "__pycache__", pathlib.Path("/dev/shm")):
     directory.mkdir(exist_ok=True)
     (directory / "cached").write_text("a")
 """
@@ -56,7 +56,7 @@ def test_files_of_each_node_are_stored_until_the_job_is_deleted(job):
     job.run_command("clean", "--final-state")
     assert read_files(directory) == expected_files
 
-    job.environment["MPLCONFIGDIR"] = str(temporary / "plots")
+    job.environment["XDG_CACHE_HOME"] = str(job.root / "home" / ".cache")
     job.write_program(end=LEAVE_OTHER_FILES, step_count=10)
     launcher = job.start_model("--spares", 0, "--fresh")
     job.finish()

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from tests.file_storage.harness import JOB_ID, MIB, on_all_stores, wait_until
 from tideover.agent.files import store_requests
 from tideover.filesystem.content.stored_records import get_record_prefix
-from tideover.filesystem.inputs import registry, scanner, view
+from tideover.filesystem.inputs import inbox, registry, scanner, view
 from tideover.filesystem.inputs.records import SPAN_BYTES, get_span_name
 
 LARGE_DATA = random.Random(0).randbytes(SPAN_BYTES + 2 * MIB)
@@ -198,17 +198,20 @@ async def test_directory_that_cannot_be_listed_has_records_by_name(job, monkeypa
 
 @on_all_stores
 @pytest.mark.parametrize("data", [b"", LARGE_DATA[: MIB + 1]], ids=["empty", "two_blocks"])
-async def test_file_in_the_inbox_appears_until_it_is_removed(job, data):
+async def test_file_in_the_inbox_appears_until_it_is_removed(job, data, monkeypatch):
     group, path = await job.start(), bytes(job.launch_directory / "STOP")
-    assert await group.host.get_status(path) is None
+    assert await group.host.find_inbox_file(path) is None
     job.store.put("inbox/STOP", data)
-    while await group.host.get_status(path) is None:
+    while (file := await group.host.find_inbox_file(path)) is None:
         await asyncio.sleep(0.05)
-    assert await group.host.list_directory(bytes(job.launch_directory)) == [(b"STOP", stat.S_IFREG)]
+    assert await group.host.list_inbox_names(bytes(job.launch_directory)) == [b"STOP"]
+    assert stat.S_ISREG(file.entry.mode)
     job.store.delete("inbox/STOP")
+    monkeypatch.setattr(inbox, "REQUEST_TIMEOUT_SECONDS", 3600)
     group = await job.restore(await job.take_checkpoint())
-    assert await group.host.get_status(path) is None
-    assert await group.host.read(path, 0, 2 * MIB) == data, "an open descriptor still reads it"
+    assert await group.host.find_inbox_file(path) is None
+    read = group.host.read(file.source_path, 0, 2 * MIB)
+    assert await read == data, "an open descriptor still reads it"
 
 
 async def test_hard_links_of_an_input_know_each_other(job):

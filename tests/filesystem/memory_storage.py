@@ -84,6 +84,18 @@ class PlainHost:
         paths = sorted(self._launch_directory.rglob("*"))
         return tuple(bytes(path) for path in paths if path.lstat().st_ino == status.st_ino)
 
+    def add_private_directories(self, paths):
+        pass
+
+    def check_blocked_inbox_file(self, path):
+        pass
+
+    async def find_inbox_file(self, path):
+        return None
+
+    async def list_inbox_names(self, directory):
+        return []
+
     async def load_directory(self, path):
         pass
 

@@ -3,7 +3,7 @@
 import msgspec
 
 from tideover.checkpoint.piece import PieceLabel
-from tideover.filesystem.inputs.records import InputEntry
+from tideover.filesystem.inputs.records import InboxFile, InputEntry
 from tideover.filesystem.references import FileReference
 from tideover.protocol.identifiers import Epoch
 from tideover.protocol.messages import WaitCause
@@ -193,6 +193,7 @@ class GetDirectory(Message, frozen=True):
     scope: int
     path: bytes
     name: bytes
+    is_private: bool
 
 
 class GetSpan(Message, frozen=True):
@@ -215,11 +216,19 @@ class ListInbox(Message, frozen=True):
     """The reply is the list of the inbox's files, as paths in the launch directory."""
 
 
-class GetInboxEntry(Message, frozen=True):
-    """The reply is an `InputEntry`, or None if the job has never had that file."""
+class GetInboxFile(Message, frozen=True):
+    """The reply is the present `InboxFile`, or None. `known` is the last reply for `path`."""
 
     scope: int
     path: bytes
+    known: InboxFile | None
+
+
+class GetInboxEntry(Message, frozen=True):
+    """The reply is an `InputEntry`, or empty if the job has never had that file."""
+
+    scope: int
+    source_path: bytes
 
 
 StoreRequest = (
@@ -231,6 +240,7 @@ StoreRequest = (
     | GetDirectory
     | GetSpan
     | ListInbox
+    | GetInboxFile
     | GetInboxEntry
 )
 

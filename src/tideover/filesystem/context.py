@@ -1,10 +1,12 @@
 """What the services of one file server share."""
 
 import dataclasses
+from collections.abc import Iterable
 from typing import Protocol
 
 from tideover.filesystem.concurrency import TaskSet
 from tideover.filesystem.device import FuseDevice
+from tideover.filesystem.inputs.records import InboxFile
 from tideover.filesystem.kernel_inodes import KernelInodes
 from tideover.filesystem.layout import Layout
 from tideover.filesystem.peers import Peers
@@ -30,9 +32,13 @@ class HostStatus(Protocol):
 
 
 class HostView(Protocol):
+    def add_private_directories(self, paths: Iterable[str]) -> None: ...
     async def load_directory(self, path: bytes) -> None: ...
     async def get_status(self, path: bytes) -> HostStatus | None: ...
     async def list_directory(self, path: bytes) -> list[tuple[bytes, int]]: ...
+    async def find_inbox_file(self, path: bytes) -> InboxFile | None: ...
+    def check_blocked_inbox_file(self, path: bytes) -> None: ...
+    async def list_inbox_names(self, directory: bytes) -> list[bytes]: ...
     async def read(self, path: bytes, offset: int, size: int) -> bytes: ...
 
 

@@ -18,6 +18,7 @@ import msgspec
 
 from tideover.filesystem.concurrency import KeyedMutexes, gather_results
 from tideover.filesystem.context import ServerContext
+from tideover.filesystem.inbox_entries import InboxEntries
 from tideover.filesystem.inodes import Inodes
 from tideover.filesystem.manifest import (
     MAX_FORMER_NAME_COUNT,
@@ -76,7 +77,19 @@ class Directories:
         self._leases: dict[int, bool] = {}  # Whether the directory's mode permits changes.
         self._entry_mutexes, self._lease_mutexes = KeyedMutexes(), KeyedMutexes()
         self._home_mutexes = KeyedMutexes()
+        self._inbox = InboxEntries(context, inodes)
+        self._keep_private_directories()
         context.peers.register_service(self)
+
+    def _keep_private_directories(self) -> None:
+        """A snapshot's private directories are its writable private anchors."""
+        paths = [
+            os.fsdecode(record.host_path or b"/")
+            for inode, record in self._inodes.records.items()
+            if record.is_anchor and is_private(inode) and not record.is_read_only
+        ]
+        self._context.layout.add_private_directories(paths)
+        self._context.host.add_private_directories(paths)
 
     # On the owner of an entry.
 
@@ -139,7 +152,14 @@ class Directories:
 
     @remote
     async def list_shard(self, directory: int) -> Listing:
-        return [(name, self._entries[directory, name]) for name in self._names.get(directory, ())]
+        inbox_entries = await self._inbox.list_entries(directory)
+        names = self._names.get(directory, ())
+        return [(name, self._entries[directory, name]) for name in names] + inbox_entries
+
+    @remote
+    async def find_inbox_inode(self, name: Name, directory: bytes) -> int | None:
+        """Return the number with which a listing has the inbox's file `name`, or None."""
+        return await self._inbox.find_listed_inode(name, directory, name in self._entries)
 
     @remote
     async def return_lease(self, directory: int) -> int:
@@ -157,13 +177,23 @@ class Directories:
             self._former_names.pop(directory, None)
 
     async def _read_entry(self, parent: Parent, name: bytes) -> Entry | None:
-        if entry := self._entries.get((parent.inode, name)):
-            return None if entry == _REMOVED else entry
+        entry = self._entries.get(key := (parent.inode, name))
+        if entry and entry != _REMOVED:
+            if parent.host_path is not None and not is_private(parent.inode):
+                self._inbox.check_blocked_name(key, parent.host_path)
+            return entry
         if parent.host_path is None:
             return None
         path = os.path.join(parent.host_path, name)
-        if (status := await self._context.host.get_status(path)) is None:
-            return None
+        if entry or (status := await self._context.host.get_status(path)) is None:
+            if is_private(parent.inode):
+                return None
+            if entry := await self._inbox.find_entry(key, parent.host_path, is_removed=bool(entry)):
+                async with self._lease_mutexes.hold(parent.inode):
+                    await self._acquire_lease(
+                        parent.inode
+                    )  # Listings ask only groups with a shard.
+            return entry
         if not is_private(parent.inode) and status.link_paths:
             trace_path = self._context.layout.trace_shared_path
             paths = tuple(filter(trace_path, status.link_paths))
@@ -303,6 +333,13 @@ class Directories:
         calls = [self._call(group, self.list_shard, directory) for group in groups]
         for shard in await gather_results(calls):
             entries.update(shard)
+        if host_path is not None and not is_private(directory):
+            for name in await self._context.host.list_inbox_names(host_path):
+                if entries.get(name, _REMOVED) == _REMOVED:
+                    owner = self._context.placement.get_entry_owner(directory, name)
+                    key = directory, name
+                    if number := await self._call(owner, self.find_inbox_inode, key, host_path):
+                        entries[name] = Entry(number, stat.S_IFREG)
         for name, anchor in self._context.layout.get_anchors(directory).items():
             entries[name] = Entry(anchor.inode, stat.S_IFDIR)
         return [(name, entries[name]) for name in sorted(entries) if entries[name] != _REMOVED]

@@ -2,9 +2,11 @@
 
 import enum
 import os
+from collections.abc import Iterable
 
 import msgspec
 
+from tideover.filesystem.inputs.records import is_below
 from tideover.filesystem.records import Name, compute_host_inode
 from tideover.filesystem.settings import FileServerSettings
 
@@ -26,14 +28,34 @@ class Anchor(msgspec.Struct, frozen=True):
     zone: Zone
 
 
+def is_private_path(path: bytes, settings: FileServerSettings) -> bool:
+    """Return whether each group has its own record of the host's directory `path`."""
+    if is_below(path, map(os.fsencode, settings.shared_directories)):
+        return False
+    return (
+        is_below(path, map(os.fsencode, settings.private_directories))
+        or path.startswith(os.fsencode(f"{settings.home_directory}/."))
+        or BYTECODE_DIRECTORY_NAME in path.split(b"/")
+    )
+
+
 class Layout:
     """The anchors, which every group computes alike and resolves without a call."""
 
     def __init__(self, settings: FileServerSettings) -> None:
         self._home = os.fsencode(settings.home_directory or "")
+        self._settings = settings
+        self._create_anchors(settings.private_directories)
+
+    def add_private_directories(self, paths: Iterable[str]) -> None:
+        """Keep those of the nodes that the group has run on before. Its ranks still name them."""
+        self._create_anchors((*self._settings.private_directories, *paths))
+
+    def _create_anchors(self, private_directories: Iterable[str]) -> None:
+        settings = self._settings
         zones = {b"/": Zone.READ_ONLY}
         for zone, paths in (
-            (Zone.PRIVATE, settings.private_directories),
+            (Zone.PRIVATE, private_directories),
             (Zone.READ_ONLY, settings.read_only_directories),
             (Zone.SHARED, (*settings.shared_directories, settings.output_directory)),
             (Zone.SHARED, settings.unpublished_directories),

@@ -66,6 +66,33 @@ def open_former_name_table(tables: TableSet) -> Table[int, set[bytes]]:
     return tables.open_table("former_names", int, set[bytes])
 
 
+def list_replaced_inputs(tables_by_group: Iterable[TableSet]) -> set[bytes]:
+    """Return the host's paths whose entries any group has removed, replaced or created."""
+    host_paths: dict[int, bytes] = {}
+    entries: list[tuple[Name, Entry]] = []
+    for tables in tables_by_group:
+        records = open_inode_table(tables).items()
+        host_paths.update((inode, item.host_path) for inode, item in records if item.host_path)
+        entries += open_entry_table(tables).items()
+    return {
+        path
+        for (parent, name), entry in entries
+        if parent in host_paths
+        and (path := os.path.join(host_paths[parent], name)) != host_paths.get(entry.inode)
+    }
+
+
+def list_changed_private_inputs(tables_by_group: Iterable[TableSet]) -> set[bytes]:
+    """Return the host's private files that any group has written."""
+    return {
+        record.host_path
+        for tables in tables_by_group
+        for inode, record in open_inode_table(tables).items()
+        if is_private(inode) and record.host_path and record.has_content
+        if stat.S_ISREG(record.mode)
+    }
+
+
 def add_moved_inputs(
     files: Iterable[PublishedFile],
     segments_by_group: list[list[bytes]],

@@ -9,6 +9,8 @@ IMPORT_DIRECTORY = "/tideover/import"
 PHASE_DIRECTORY = "/tideover/phases"
 # A migrated model's rank has its working directory `RANK` below this. All merge into `output/`.
 RANKS_DIRECTORY = f"{IMPORT_DIRECTORY}/ranks"
+# The ranks have their own, so they reach the host's only below `uncovered_root`.
+SHARED_MEMORY_DIRECTORY = "/dev/shm"
 
 
 class FileServerSettings(msgspec.Struct, frozen=True, kw_only=True):
@@ -34,5 +36,6 @@ class FileServerSettings(msgspec.Struct, frozen=True, kw_only=True):
     read_only_directories: tuple[str, ...] = ()  # Includes every mount point of the sandbox.
     hidden_paths: tuple[str, ...] = ()
     home_directory: str | None = None
+    uncovered_root: str = ""  # Where the ranks have this tree without the mounts that cover it.
     max_unstored_bytes: int = 1 << 30  # Writers wait above this, or above the server's own limit.
     disk_share: float = 0.25  # Of the free space in `work_directory`, for cached chunks.

@@ -103,7 +103,12 @@ class S3Store(Store):
 
     def get_object_identity(self, key: str) -> str:
         with self._request("read", key) as client:
-            result = client.get(self._get_path(key), options={"range": (0, 1)})
+            try:
+                result = client.get(self._get_path(key), options={"range": (0, 1)})
+            except exceptions.GenericError as error:
+                if _find_element("Code", error) != "InvalidRange":
+                    raise
+                result = client.get(self._get_path(key))  # It is empty.
             version, modification_time = result.meta["version"], result.meta["last_modified"]
             result.bytes()  # Frees the connection for reuse.
         return version if version and version != "null" else modification_time.isoformat()

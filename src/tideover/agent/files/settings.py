@@ -1,15 +1,19 @@
 """Derives a file server's settings from the node's."""
 
+import contextlib
 import os
+from collections.abc import Mapping
 
 from tideover.agent.settings import NodeSettings
 from tideover.filesystem.settings import (
     IMPORT_DIRECTORY,
     OUTPUT_DIRECTORY,
     PHASE_DIRECTORY,
+    SHARED_MEMORY_DIRECTORY,
     FileServerSettings,
 )
-from tideover.sandbox.settings import list_read_only_directories
+from tideover.sandbox.settings import is_below_any, list_read_only_directories
+from tideover.tracing.file_calls import UNCOVERED_ROOT
 
 # The rest is for the piece cache, and for the server of a standby.
 DISK_SHARE = 0.25
@@ -18,15 +22,48 @@ DISK_SHARE = 0.25
 UNSTORED_TIME_SHARE = 1 / 6
 ASSUMED_LINK_BYTES_PER_SECOND = 125e6
 MIN_UNSTORED_BYTES = 4 << 20
-CACHE_DIRECTORY_VARIABLES = ("XDG_CACHE_HOME", "NUMBA_CACHE_DIR", "MPLCONFIGDIR")
+PRIVATE_DIRECTORY_VARIABLES = ("TMPDIR", "XDG_CACHE_HOME", "NUMBA_CACHE_DIR", "MPLCONFIGDIR")
+
+
+def redirect_private_directories(variables: Mapping[str, str]) -> dict[str, str]:
+    """Return `variables`, with directories in the host's /dev/shm named as the ranks reach them."""
+    return dict(variables) | {
+        name: UNCOVERED_ROOT + path
+        for name, path in _find_named_directories(variables).items()
+        if is_below_any(path, {SHARED_MEMORY_DIRECTORY})
+    }
+
+
+def _find_named_directories(variables: Mapping[str, str]) -> dict[str, str]:
+    names = filter(variables.get, PRIVATE_DIRECTORY_VARIABLES)
+    return {name: os.path.realpath(variables[name]) for name in names}
+
+
+def _list_linked_directories(home_directory: str, shared_directories: tuple[str, ...]) -> list[str]:
+    """Return the targets of links such as `~/.cache`, unless they have another role."""
+    paths = []
+    with contextlib.suppress(OSError), os.scandir(home_directory) as entries:
+        paths = [
+            os.path.realpath(item) for item in entries if item.name[0] == "." and item.is_symlink()
+        ]
+    other_directories = (*shared_directories, *list_read_only_directories())
+    return [
+        path
+        for path in filter(os.path.isdir, paths)
+        if not (is_below_any(path, other_directories) or is_below_any(home_directory, {path}))
+    ]
 
 
 def create_server_settings(settings: NodeSettings, job_id: str, group: int) -> FileServerSettings:
-    program = settings.program
-    temporary_paths = ("/tmp", "/var/tmp", os.environ.get("TMPDIR") or "/tmp")
-    temporary_directories = set(map(os.path.realpath, temporary_paths))
-    cache_paths = filter(None, map(os.environ.get, CACHE_DIRECTORY_VARIABLES))
-    cache_directories = set(map(os.path.realpath, cache_paths)) - temporary_directories
+    program, home_directory = settings.program, os.path.realpath(os.path.expanduser("~"))
+    shared_directories = (program.launch_directory, *program.job_directories)
+    private_directories = {*map(os.path.realpath, ("/tmp", "/var/tmp")), SHARED_MEMORY_DIRECTORY}
+    private_directories.update(_list_linked_directories(home_directory, shared_directories))
+    cache_directories = {os.path.join(home_directory, ".cache")}
+    for variables in (os.environ, *(item.variables for item in program.list_commands())):
+        named_directories = _find_named_directories(variables)
+        private_directories.update(named_directories.values())
+        cache_directories -= {named_directories.get("TMPDIR", "")}
     seconds = UNSTORED_TIME_SHARE * min(
         settings.notice_seconds, settings.parameters.max_loss_seconds
     )
@@ -36,15 +73,16 @@ def create_server_settings(settings: NodeSettings, job_id: str, group: int) -> F
         group=group,
         group_count=settings.parameters.group_count,
         group_size=settings.parameters.group_size,
-        shared_directories=(program.launch_directory, *program.job_directories),
+        shared_directories=shared_directories,
         output_directory=OUTPUT_DIRECTORY,
         unpublished_directories=(IMPORT_DIRECTORY, PHASE_DIRECTORY),
         work_directory=os.path.realpath(settings.work_directory),
-        private_directories=tuple(sorted(temporary_directories | cache_directories)),
+        private_directories=tuple(sorted(private_directories)),
         cache_directories=tuple(sorted(cache_directories)),
         read_only_directories=list_read_only_directories(),
         hidden_paths=settings.hidden_paths,
-        home_directory=os.path.realpath(os.path.expanduser("~")),
+        home_directory=home_directory,
+        uncovered_root=UNCOVERED_ROOT,
         max_unstored_bytes=max(int(rate * seconds), MIN_UNSTORED_BYTES),
         disk_share=DISK_SHARE * settings.memory_share,
     )

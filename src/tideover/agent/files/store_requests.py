@@ -14,7 +14,8 @@ from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.filesystem import agent_messages as messages
 from tideover.filesystem.content.chunks import download_chunk, upload_chunk, verify_chunk
 from tideover.filesystem.content.disk_cache import CacheFile, Location
-from tideover.filesystem.inputs.registry import InputRegistry, list_inbox
+from tideover.filesystem.inputs.inbox_copies import list_inbox
+from tideover.filesystem.inputs.registry import InputRegistry
 from tideover.filesystem.settings import FileServerSettings
 from tideover.store.base import Bytes, Store
 from tideover.store.commit_log import CommitLog
@@ -49,6 +50,7 @@ class _DiscardingStore:
     def __init__(self, store: Store) -> None:
         self.get, self.get_stream = store.get, store.get_stream
         self.get_size, self.list_keys = store.get_size, store.list_keys
+        self.get_object_identity = store.get_object_identity
 
     def create(self, key: str, data: Bytes) -> bytes:
         return bytes(data)
@@ -134,12 +136,15 @@ class StoreRequests:
                 data = download_chunk(context.store, digest)
                 context.inbound.consume(len(data))
                 return data
-            case messages.GetDirectory(scope, path, name):
-                return self._get_registry(scope).get_directory(path, name)
+            case messages.GetDirectory(scope, path, name, is_private):
+                return self._get_registry(scope).get_directory(path, name, is_private=is_private)
             case messages.GetSpan(scope, path, entry, index, may_store):
                 return self._get_registry(scope).get_span(path, entry, index, may_store=may_store)
             case messages.ListInbox():
                 return msgspec.msgpack.encode(list_inbox(context.store, self._settings))
-            case messages.GetInboxEntry(scope, path):
-                return self._get_registry(scope).get_inbox_entry(path)
+            case messages.GetInboxFile(scope, path, known):
+                file = self._get_registry(scope).inbox.find_file(path, known)
+                return msgspec.msgpack.encode(file)
+            case messages.GetInboxEntry(scope, source_path):
+                return self._get_registry(scope).inbox.read_entry(source_path) or b""
         return b""

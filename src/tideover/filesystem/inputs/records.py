@@ -53,6 +53,21 @@ class InputSpan(msgspec.Struct, frozen=True, array_like=True):
     is_stored: bool
 
 
+class InboxFile(msgspec.Struct, frozen=True, array_like=True):
+    """One version of a file of the inbox.
+
+    Attributes:
+        source_path: The `host_path` of its inode, which differs between the versions.
+        object_identity: Differs for each object that is put under the file's name.
+        store_identity: Differs in a copy of the job's directory.
+    """
+
+    source_path: bytes
+    entry: InputEntry
+    object_identity: bytes
+    store_identity: str
+
+
 def is_below(path: bytes, directories: Iterable[bytes]) -> bool:
     """Return whether `path` is one of `directories`, or lies in one."""
     return any((path + b"/").startswith(item.rstrip(b"/") + b"/") for item in directories)

@@ -16,12 +16,14 @@ import msgspec
 
 from tideover.errors import ProgramError
 from tideover.filesystem.content.chunks import compute_digest, download_chunk, upload_chunk
-from tideover.filesystem.content.extents import BLOCK_BYTES, split_range
+from tideover.filesystem.content.extents import split_range
 from tideover.filesystem.content.stored_records import (
     get_record_prefix,
+    put_record,
     read_or_create_record,
     read_record,
 )
+from tideover.filesystem.inputs.inbox_copies import InboxCopies
 from tideover.filesystem.inputs.records import (
     SPAN_BLOCK_COUNT,
     SPAN_BYTES,
@@ -40,24 +42,13 @@ from tideover.filesystem.inputs.scanner import (
     scan_directory,
     scan_trees,
 )
+from tideover.filesystem.layout import is_private_path
 from tideover.filesystem.settings import FileServerSettings
 from tideover.store.base import Store
 
-INBOX_DIRECTORY_NAME = "inbox"
 BATCH_SPAN_COUNT = 16
 MAX_UNCOORDINATED_GROUP_COUNT = 4
 FIRST_POLL_SECONDS, CREATOR_TIMEOUT_SECONDS = 0.05, 2.0
-
-_entry_decoder: msgspec.msgpack.Decoder[InputEntry | None] = msgspec.msgpack.Decoder(
-    InputEntry | None
-)
-
-
-def list_inbox(store: Store, settings: FileServerSettings) -> list[bytes]:
-    """Return the paths in the launch directory at which the inbox's files appear."""
-    root = settings.shared_directories[0]
-    names = (key.partition("/")[2] for key in store.list_keys(INBOX_DIRECTORY_NAME))
-    return [os.fsencode(os.path.join(root, name)) for name in names]
 
 
 class InputRegistry:
@@ -77,6 +68,7 @@ class InputRegistry:
         self._hidden_paths = frozenset(map(os.fsencode, settings.hidden_paths))
         self._index: dict[bytes, msgspec.Raw] | None = None
         self._index_lock = threading.Lock()
+        self.inbox = InboxCopies(store, settings, self._prefix, self._upload_block)
         self._find_directory = functools.lru_cache(64)(self._read_directory)
         self._find_entry = functools.lru_cache(1024)(self._read_entry)
         self._find_span = functools.lru_cache(64)(self._read_span)
@@ -101,14 +93,37 @@ class InputRegistry:
                 self._index = msgspec.msgpack.decode(data, type=dict[bytes, msgspec.Raw])
             return self._index
 
-    def get_directory(self, path: bytes, name: bytes) -> bytes:
-        """Return the `InputDirectory` of `path`, or with a `name` one for that entry alone."""
+    def get_directory(self, path: bytes, name: bytes, *, is_private: bool) -> bytes:
+        """Return the `InputDirectory` of `path`, or with a `name` one for that entry alone.
+
+        Temporary directories and caches differ between nodes, so each group has its own record of
+        one that `is_private`. Of the home directory, it has its own dot names.
+        """
         if not name and (indexed := self.create_index().get(path)) is not None:
             return bytes(indexed)
-        owner = self._settings.group if self._is_private(path) else "all"
-        key = f"{self._prefix}/directories/{owner}/{get_directory_name(path, name)}"
         scan = functools.partial(scan_directory, path, name, self._hidden_paths)
-        return read_or_create_record(self._store, key, scan)
+
+        def scan_private() -> InputDirectory:
+            return scan() if os.path.isdir(path) else InputDirectory({})
+
+        def get_shared(scan_host: Callable[[], InputDirectory]) -> bytes:
+            key = self._get_directory_key("all", path, name)
+            return read_or_create_record(self._store, key, scan_host)
+
+        def scan_home() -> InputDirectory:
+            shared = msgspec.msgpack.decode(get_shared(scan_private), type=InputDirectory)
+            own_entries = scan_private().entries if path == home else shared.entries
+            entries = {key: item for key, item in shared.entries.items() if key[:1] != b"."}
+            entries |= {key: item for key, item in own_entries.items() if key[:1] == b"."}
+            return InputDirectory(entries, shared.is_listable)
+
+        home = os.fsencode(self._settings.home_directory or "/")
+        key = self._get_directory_key(self._settings.group, path, name)
+        if is_private:
+            return read_or_create_record(self._store, key, scan_private)
+        if is_below(home, [path]):  # In format 3, those above it have no shared record either.
+            return read_or_create_record(self._store, key, scan_home)
+        return get_shared(scan)
 
     def get_span(self, path: bytes, entry: InputEntry, index: int, *, may_store: bool) -> bytes:
         """Return an `InputSpan`. Raise `ProgramError` if it is new and the file has changed."""
@@ -123,13 +138,19 @@ class InputRegistry:
             return InputSpan(tuple(map(digest_block, blocks)), may_store)
 
         name = get_span_name(path, entry, index)
-        key = f"{self._prefix}/spans/{name}"
+        key, data = f"{self._prefix}/spans/{name}", None
         if may_store and self._settings.group_count > MAX_UNCOORDINATED_GROUP_COUNT:
             data = read_record(self._store, key) or self._wait_for_creator(name, key)
             if data is not None:
                 self._store.sync_keys([key])
-                return data
-        return read_or_create_record(self._store, key, create_span)
+        data = data or read_or_create_record(self._store, key, create_span)
+        span = msgspec.msgpack.decode(data, type=InputSpan)
+        if may_store and not span.is_stored:  # A publication has read it before any rank.
+            with contextlib.suppress(ProgramError):  # The read of a changed block reports that.
+                blocks = read_span(path, entry, index, compute_digest(b"".join(span.digests)))
+                span = InputSpan(tuple(map(self._upload_block, blocks)), is_stored=True)
+                put_record(self._store, key, span)
+        return msgspec.msgpack.encode(span)
 
     def find_span(self, path: bytes, entry: InputEntry, index: int) -> InputSpan | None:
         """Return the record of a span if the job has read it. Create none."""
@@ -171,31 +192,6 @@ class InputRegistry:
             key = self._get_batch_key(path, entry, batch_index)
             read_or_create_record(self._store, key, compute_digests)
 
-    def get_inbox_entry(self, path: bytes) -> bytes:
-        """Return the `InputEntry` of the first file that the inbox had for `path`, or None."""
-        name = os.path.relpath(os.fsdecode(path), self._settings.shared_directories[0])
-
-        def copy_file() -> InputEntry:
-            digests, size, rest = [], 0, bytearray()
-            for part in self._store.get_stream(f"{INBOX_DIRECTORY_NAME}/{name}"):
-                size, rest = size + len(part), rest + part
-                while len(rest) >= BLOCK_BYTES:
-                    digests.append(self._upload_block(bytes(rest[:BLOCK_BYTES])))
-                    del rest[:BLOCK_BYTES]
-            if rest:
-                digests.append(self._upload_block(bytes(rest)))
-            return InputEntry(
-                stat.S_IFREG | 0o644, size, time.time_ns(), inbox_digests=tuple(digests)
-            )
-
-        key = f"{self._prefix}/inbox/{compute_digest(path).hex()}"
-        if path not in list_inbox(self._store, self._settings):
-            return read_record(self._store, key) or msgspec.msgpack.encode(None)
-        try:
-            return read_or_create_record(self._store, key, copy_file)
-        except FileNotFoundError:
-            return msgspec.msgpack.encode(None)
-
     def read(self, path: bytes, offset: int, size: int) -> bytes:
         """Return a verified range of a file, or raise `ProgramError`."""
         entry, parts = self._find_entry(path), []
@@ -215,7 +211,8 @@ class InputRegistry:
         parent, name = os.path.split(path)
         if not name or os.fsdecode(path) in self._settings.read_only_directories:
             return None
-        if parent != b"/" and parent not in self.create_index():
+        is_root = parent == b"/" or os.fsdecode(parent) in self._settings.private_directories
+        if not is_root and parent not in self.create_index():
             entry = self.find_status(parent)
             if entry is None or not stat.S_ISDIR(entry.mode):
                 return None
@@ -246,14 +243,25 @@ class InputRegistry:
     def _get_batch_key(self, path: bytes, entry: InputEntry, batch_index: int) -> str:
         return f"{self._prefix}/digests/{get_span_name(path, entry, batch_index)}"
 
+    def _get_directory_key(self, owner: int | str, path: bytes, name: bytes) -> str:
+        return f"{self._prefix}/directories/{owner}/{get_directory_name(path, name)}"
+
     def _read_directory(self, path: bytes, name: bytes) -> InputDirectory:
-        return msgspec.msgpack.decode(self.get_directory(path, name), type=InputDirectory)
+        """The group's own record comes first, since its node may have had other settings."""
+        data = None
+        if name or path not in self.create_index():
+            key = self._get_directory_key(self._settings.group, path, name)
+            data = read_record(self._store, key)
+        is_private = is_private_path(path, self._settings)
+        data = data or self.get_directory(path, name, is_private=is_private)
+        return msgspec.msgpack.decode(data, type=InputDirectory)
 
     def _read_entry(self, path: bytes) -> InputEntry:
-        entry = self.find_status(path) or _entry_decoder.decode(self.get_inbox_entry(path))
-        if entry is None:
+        if entry := self.find_status(path):
+            return entry
+        if (data := self.inbox.read_entry(path)) is None:
             raise create_input_error(path, "has no record in the store")
-        return entry
+        return msgspec.msgpack.decode(data, type=InputEntry)
 
     def _read_span(self, path: bytes, index: int) -> InputSpan:
         data = self.get_span(path, self._find_entry(path), index, may_store=False)
@@ -263,15 +271,3 @@ class InputRegistry:
         digest = compute_digest(data)
         upload_chunk(self._store, digest, data, self._consume)
         return digest
-
-    def _is_private(self, path: bytes) -> bool:
-        """Temporary directories and caches differ between nodes, so each group has its own."""
-        settings = self._settings
-        if is_below(path, map(os.fsencode, settings.shared_directories)):
-            return False
-        return (
-            is_below(path, map(os.fsencode, settings.private_directories))
-            or is_below(os.fsencode(settings.home_directory or "/"), [path])
-            or path.startswith(os.fsencode(f"{settings.home_directory}/."))
-            or b"__pycache__" in path.split(b"/")
-        )

@@ -3,13 +3,12 @@
 import asyncio
 import contextlib
 import errno
-import math
 import os
 import stat
-import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import msgspec
+from msgspec.structs import replace
 
 from tideover.errors import CorruptDataError, ProgramError
 from tideover.filesystem import agent_messages as messages
@@ -17,9 +16,12 @@ from tideover.filesystem.content.chunk_pool import CallAgent
 from tideover.filesystem.content.chunks import compute_digest
 from tideover.filesystem.content.extents import split_range
 from tideover.filesystem.content.shared_calls import SharedCalls
+from tideover.filesystem.inputs.inbox import InboxRecords, InboxView
+from tideover.filesystem.inputs.new_files import NewFileWatch
 from tideover.filesystem.inputs.records import (
     SPAN_BLOCK_COUNT,
     SPAN_BYTES,
+    InboxFile,
     InputDirectory,
     InputEntry,
     InputSpan,
@@ -29,7 +31,8 @@ from tideover.filesystem.inputs.records import (
     read_verified_block,
 )
 from tideover.filesystem.inputs.scanner import read_span
-from tideover.filesystem.settings import FileServerSettings
+from tideover.filesystem.layout import is_private_path
+from tideover.filesystem.settings import SHARED_MEMORY_DIRECTORY, FileServerSettings
 from tideover.filesystem.waits import Waits
 
 HostStatus = InputEntry
@@ -41,17 +44,11 @@ MAX_TINY_BYTES = 64 << 10
 MAX_SAVED_SPAN_COUNT = 4096
 CACHED_BLOCK_COUNT = 8
 MAX_PROBLEM_COUNT = 5
-# Each group lists the inbox at most once a second, and all together at most this often.
-INBOX_LISTINGS_PER_SECOND = 16
-FIRST_INBOX_TIMEOUT_SECONDS = 2.0
 # After this time, a span whose digest is in the index is read first and recorded later.
 SPAN_TIMEOUT_SECONDS = 2.0
 
 _ROOT_ENTRY = InputEntry(stat.S_IFDIR | 0o755, 4096, 0)
 _EMPTY_DIRECTORY = InputDirectory({})
-_entry_decoder: msgspec.msgpack.Decoder[InputEntry | None] = msgspec.msgpack.Decoder(
-    InputEntry | None
-)
 
 
 class _SavedRecords(msgspec.Struct):
@@ -61,6 +58,7 @@ class _SavedRecords(msgspec.Struct):
     spans: dict[str, InputSpan] = {}  # The most recently used one is the last.
     stored_bytes: int = 0
     unrecorded_spans: dict[str, _SpanKey] = {}  # The store may lack these. The oldest is the first.
+    inbox: InboxRecords = msgspec.field(default_factory=InboxRecords)
 
 
 class HostView:
@@ -75,6 +73,7 @@ class HostView:
     ) -> None:
         self.scope = 0
         self._call_agent, self._waits = call_agent, waits
+        self._settings = settings
         self._is_first_group = settings.group == 0
         self._report_problem = report_problem
         self._shared_directories = [os.fsencode(path) for path in settings.shared_directories]
@@ -89,12 +88,7 @@ class HostView:
         self._block_calls: SharedCalls[bytes, bytes] = SharedCalls()
         self._recording: asyncio.Task[None] | None = None
         self._reported_paths: set[bytes] = set()
-        self._inbox_paths: set[bytes] = set()
-        self._inbox_entries: dict[bytes, InputEntry] = {}
-        self._inbox_seconds = max(1, settings.group_count / INBOX_LISTINGS_PER_SECOND)
-        self._inbox_time = -math.inf
-        self._inbox_task: asyncio.Task[None] | None = None
-        self._is_inbox_listed = asyncio.Event()
+        self._new_files = NewFileWatch(self._report_new_file)
 
     def load(self, scope: int, saved_records: memoryview | None) -> None:
         """`saved_records` is a result of `save`, or None at a launch."""
@@ -104,12 +98,26 @@ class HostView:
                 self._records = msgspec.msgpack.decode(saved_records, type=_SavedRecords)
             except (msgspec.DecodeError, UnicodeDecodeError) as error:
                 raise CorruptDataError(f"the piece's input records are invalid: {error}") from error
-        self._refresh_inbox()
+        self._inbox = InboxView(
+            self._records.inbox,
+            scope,
+            self._settings.group_count,
+            self._call_agent,
+            self._waits,
+            self._check_inbox_path,
+        )
+        self._inbox.refresh_listing()
         self._start_recording()
         if self._is_first_group:
             self._hashing = asyncio.ensure_future(self._call_agent(messages.HashInputs(scope)))
 
+    def add_private_directories(self, paths: Iterable[str]) -> None:
+        """Keep those of the nodes that the group has run on before."""
+        directories = tuple({*self._settings.private_directories, *paths})
+        self._settings = replace(self._settings, private_directories=directories)
+
     def save(self) -> bytes:
+        self._new_files.recheck_cached_paths()
         return msgspec.msgpack.encode(self._records)
 
     async def load_directory(self, path: bytes) -> None:
@@ -122,35 +130,46 @@ class HostView:
 
     async def get_status(self, path: bytes) -> HostStatus | None:
         """Return the recorded `lstat` of `path`, or None if it is absent or hidden."""
-        entry = await self._find_entry(path)
-        if (
-            entry
-            or not is_below(path, self._shared_directories)
-            or is_below(path, self._hidden_paths)
-        ):
-            return entry
-        if path in await self._list_inbox():
-            return await self._find_inbox_entry(path)
-        if os.path.lexists(path):
-            self._report_once(
-                path,
-                "was created after the job's launch, so the ranks do not see it; to give them a "
-                "new file, move it into inbox/ in the job's directory in the store",
-            )
-        return None
+        entry, is_shared = await self._find_entry(path), is_below(path, self._shared_directories)
+        if entry is None and not is_private_path(path, self._settings):
+            self._new_files.check_path(path, is_cached=not is_shared)
+        if entry and is_shared and self._is_first_group:
+            self._inbox.refresh_listing()  # A file that cannot appear gets a message.
+        return await self._redirect_link(path, entry) if entry and entry.link_target else entry
+
+    async def find_inbox_file(self, path: bytes) -> InboxFile | None:
+        """Return the present version of the inbox's file that appears at `path`."""
+        if not is_below(path, self._shared_directories[:1]) or self._is_hidden(path):
+            return None
+        return await self._inbox.find_file(path)
+
+    def check_blocked_inbox_file(self, path: bytes) -> None:
+        """Report if the inbox has a file for `path`, where the program has its own."""
+        if is_below(path, self._shared_directories[:1]):
+            self._inbox.refresh_listing()
+            if path in self._records.inbox.paths:
+                self._report_once(
+                    path, "is the program's own; the inbox's file does not replace it"
+                )
+
+    async def list_inbox_names(self, directory: bytes) -> list[bytes]:
+        """Return the names of the inbox's files that appear in `directory`."""
+        if not is_below(directory, self._shared_directories[:1]):
+            return []
+        paths = [path for path in await self._inbox.list_paths() if not self._is_hidden(path)]
+        return [name for parent, name in map(os.path.split, sorted(paths)) if parent == directory]
 
     async def list_directory(self, path: bytes) -> list[tuple[bytes, int]]:
         """Return the names and the modes of the entries, or none if `path` is no directory."""
         directory = await self._get_directory(path, b"")
         if not directory.is_listable:
             raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), path)
-        modes = {name: entry.mode for name, entry in directory.entries.items()}
-        if is_below(path, self._shared_directories[:1]):
-            for parent, name in map(os.path.split, sorted(await self._list_inbox())):
-                if parent == path:
-                    modes.setdefault(name, stat.S_IFREG)
+        if directory is not _EMPTY_DIRECTORY and not is_private_path(path, self._settings):
+            self._new_files.check_listing(path, directory.entries)
         return [
-            item for item in modes.items() if os.path.join(path, item[0]) not in self._hidden_paths
+            (name, entry.mode)
+            for name, entry in directory.entries.items()
+            if os.path.join(path, name) not in self._hidden_paths
         ]
 
     async def read(self, path: bytes, offset: int, size: int) -> bytes:
@@ -158,7 +177,7 @@ class HostView:
 
         May fail with `waits.REFUSAL_ERRNO`.
         """
-        entry = await self._find_entry(path) or await self._find_inbox_entry(path)
+        entry = await self._find_entry(path) or await self._inbox.find_entry(path)
         if entry is None:
             raise create_input_error(path, "has no record in the store")
         if not entry.is_readable:
@@ -183,7 +202,8 @@ class HostView:
     async def _get_directory(self, path: bytes, name: bytes) -> InputDirectory:
         if (directory := self._directories.get((path, name))) is not None:
             return directory
-        if path not in self._shared_directories:
+        is_private_root = os.fsdecode(path) in self._settings.private_directories
+        if path not in self._shared_directories and not is_private_root:
             entry = await self._find_entry(path)
             if entry is None or not stat.S_ISDIR(entry.mode):
                 return _EMPTY_DIRECTORY
@@ -191,8 +211,9 @@ class HostView:
 
     async def _load_directory(self, key: tuple[bytes, bytes]) -> InputDirectory:
         if (data := self._records.directories.get(key)) is None:
+            is_private = is_private_path(key[0], self._settings)
             with self._waits.count_wait("store"):
-                data = await self._call_agent(messages.GetDirectory(self.scope, *key))
+                data = await self._call_agent(messages.GetDirectory(self.scope, *key, is_private))
             self._records.directories[key] = data
         self._directories[key] = msgspec.msgpack.decode(data, type=InputDirectory)
         return self._directories[key]
@@ -276,32 +297,45 @@ class HostView:
             del self._blocks[next(iter(self._blocks))]
         return data
 
-    async def _list_inbox(self) -> set[bytes]:
-        """Return the last listing. Only the first call waits, so an outage stops no rank."""
-        self._refresh_inbox()
-        if not self._is_inbox_listed.is_set():
-            loop = asyncio.get_running_loop()
-            loop.call_later(FIRST_INBOX_TIMEOUT_SECONDS, self._is_inbox_listed.set)
-            await self._is_inbox_listed.wait()
-        return self._inbox_paths
+    async def _redirect_link(self, path: bytes, entry: InputEntry) -> InputEntry:
+        """Let a link to a file in the host's /dev/shm lead there, and not to the ranks' own."""
+        target = os.path.normpath(os.path.join(os.path.dirname(path), entry.link_target))
+        is_covered = target.startswith(os.fsencode(f"{SHARED_MEMORY_DIRECTORY}/"))
+        if not is_covered or await self._find_entry(target) is None:
+            return entry
+        target = os.fsencode(self._settings.uncovered_root) + target
+        return replace(entry, link_target=target, size=len(target))
 
-    def _refresh_inbox(self) -> None:
-        async def list_inbox() -> None:
-            data = await self._call_agent(messages.ListInbox())
-            self._inbox_paths = msgspec.msgpack.decode(data, type=set[bytes])
-            self._inbox_time, self._inbox_task = time.monotonic(), None
-            self._is_inbox_listed.set()
+    def _is_hidden(self, path: bytes) -> bool:
+        """The longest prefix decides, since the store may contain the launch directory."""
+        prefixes = [
+            item
+            for item in (*self._hidden_paths, *self._shared_directories)
+            if is_below(path, [item])
+        ]
+        return bool(prefixes) and max(prefixes, key=len) in self._hidden_paths
 
-        if self._inbox_task is None and time.monotonic() >= self._inbox_time + self._inbox_seconds:
-            self._inbox_task = asyncio.get_running_loop().create_task(list_inbox())
+    async def _check_inbox_path(self, path: bytes) -> None:
+        if not self._is_first_group:
+            return
+        parent = await self._find_entry(directory := os.path.dirname(path))
+        if directory != self._shared_directories[0] and not (parent and stat.S_ISDIR(parent.mode)):
+            description = "cannot appear, since its directory did not exist at the job's launch"
+        elif await self._find_entry(path):
+            description = (
+                "does not replace the launch directory's file until the program removes it"
+            )
+        else:
+            return
+        self._report_problem(f"the inbox's file for {os.fsdecode(path)!r} {description}")
 
-    async def _find_inbox_entry(self, path: bytes) -> InputEntry | None:
-        if path not in self._inbox_entries:
-            with self._waits.count_wait("store"):
-                data = await self._call_agent(messages.GetInboxEntry(self.scope, path))
-            if entry := _entry_decoder.decode(data):
-                self._inbox_entries[path] = entry
-        return self._inbox_entries.get(path)
+    def _report_new_file(self, path: bytes) -> None:
+        if not (self._is_hidden(path) or is_private_path(path, self._settings)):
+            self._report_once(
+                path,
+                "was created after the job's launch, so the ranks do not see it; to give them a "
+                "new file, move it into inbox/ in the job's directory in the store",
+            )
 
     def _report_once(self, path: bytes, description: str) -> None:
         if path not in self._reported_paths and len(self._reported_paths) < MAX_PROBLEM_COUNT:

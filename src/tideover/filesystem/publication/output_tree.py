@@ -1,6 +1,7 @@
 """The output files of one checkpoint, put together from all groups' manifests."""
 
 import functools
+import os
 from collections.abc import Callable, Iterator, Mapping
 from typing import NamedTuple
 
@@ -17,12 +18,15 @@ from tideover.filesystem.content.extents import (
     split_range,
 )
 from tideover.filesystem.content.piece import GroupManifest
+from tideover.filesystem.inputs.records import InputEntry
 from tideover.filesystem.inputs.registry import InputRegistry
 from tideover.filesystem.manifest import (
     STRIPE_BYTES,
     PublishedFile,
     add_moved_inputs,
+    list_changed_private_inputs,
     list_published_files,
+    list_replaced_inputs,
 )
 from tideover.filesystem.publication.links import resolve_links
 from tideover.filesystem.publication.manifests import map_ahead, map_in_threads
@@ -190,9 +194,23 @@ class OutputTree(FileContents):
         consume: Callable[[int], None],
     ) -> None:
         super().__init__(store, settings, manifests, known_segments, consume)
-        sources, self.omitted_links = resolve_links(self.list_files(), self._inputs.find_status)
+        sources, self.omitted_links = resolve_links(self.list_files(), self._find_unchanged_input)
         paths = assign_output_paths(sources, settings)
         self._sources = {name: sources[path] for name, path in paths.items()}
+
+    @functools.cached_property
+    def _overridden_paths(self) -> set[bytes]:
+        replaced_paths = list_replaced_inputs(map(TableSet, self._metadata))
+        return replaced_paths | list_changed_private_inputs(map(TableSet, self._metadata))
+
+    def _find_unchanged_input(self, path: bytes) -> InputEntry | None:
+        """Return the record of `path`, unless the job has removed, replaced or written it."""
+        ancestor, entry = path, self._inputs.find_status(path)
+        while entry and ancestor != b"/":
+            if ancestor in self._overridden_paths:
+                return None
+            ancestor = os.path.dirname(ancestor)
+        return entry
 
     @property
     def files(self) -> Mapping[str, OutputFile]:

@@ -1,0 +1,106 @@
+"""No variable's value makes the job discard a file, miss an input or fail at a resume."""
+
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from tests.harness.commands import read_files
+from tests.harness.driver import JobDriver
+
+OPTIONS = ("-n", 1, "--spares", 0)
+WAIT_FOR_INBOX = "echo started; until test -e CONTINUE; do sleep 0.1; done"
+
+
+@pytest.fixture
+def job():
+    """Ranks treat all below /tmp and /var/tmp as private, so this one is in the checkout."""
+    (parent := Path(__file__).parents[2] / "build").mkdir(exist_ok=True)
+    root = Path(tempfile.mkdtemp(dir=parent)).resolve()
+    (root / "launch").mkdir()
+    (root / "scratch").mkdir()
+    driver = JobDriver(root / "launch", root)
+    yield driver
+    driver.close()
+    driver.print_logs()
+    shutil.rmtree(root)
+
+
+@pytest.fixture
+def staged_directory():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as path:
+        Path(path, "input").write_text("staged")
+        yield Path(path)
+
+
+def read_temporary_files(job):
+    return read_files(job.output_path.with_name("temporary-files"))
+
+
+def stop_and_resume(job, script, first_variables, second_variables, between=lambda: None):
+    """`script` contains `WAIT_FOR_INBOX`, in which the job is stopped."""
+    launcher = job.start(*OPTIONS, "sh", "-ec", script, **first_variables)
+    job.wait_until(lambda: "started" in launcher.stdout, "the first line")
+    job.run_command("stop")
+    assert launcher.wait() == 130, launcher.stderr
+    between()
+    job.store.put("inbox/CONTINUE", b"")
+    job.start(*OPTIONS, "sh", "-ec", script, **second_variables)
+    job.finish()
+
+
+def test_files_in_named_and_linked_caches_are_stored(job):
+    names = ("MPLCONFIGDIR", "NUMBA_CACHE_DIR", "XDG_CACHE_HOME")
+    (job.root / "home" / ".cache").symlink_to(job.root / "scratch")
+    directories = " ".join(f"${name}" for name in names)
+    script = f"for path in {directories} ~/.cache ~/.model; do mkdir -p $path; echo >$path/a; done"
+    job.start(*OPTIONS, "sh", "-ec", script, **{name: str(job.root / name) for name in names})
+    job.finish()
+    assert read_temporary_files(job) == {
+        f"0{job.root}/{name}/a": b"\n" for name in (*names, "scratch", "home/.model")
+    }
+
+
+def test_resume_with_another_tmpdir_keeps_the_first(job):
+    first, second = job.root / "scratch" / "1001", job.root / "scratch" / "1002"
+    first.mkdir()
+    script = f"{WAIT_FOR_INBOX}; echo 1 >$TMPDIR/a; ls $TMPDIR >result"
+    variables = [{"TMPDIR": str(path)} for path in (first, second)]
+    stop_and_resume(job, script, *variables, between=lambda: first.rename(second))
+    assert job.read_output() == {"result": b"a\n"}
+    assert read_temporary_files(job) == {f"0{first}/a": b"1\n"}
+
+
+def test_tmpdir_in_shared_memory_has_its_inputs_and_is_stored(job, staged_directory):
+    script = f"exec 3<$TMPDIR/input 4>$TMPDIR/a; {WAIT_FOR_INBOX}; cat <&3 >&4"
+    variables = {"TMPDIR": str(staged_directory)}
+    stop_and_resume(job, script, variables, variables)
+    assert read_temporary_files(job) == {f"0{staged_directory}/a": b"staged"}
+
+
+def test_link_leads_to_the_hosts_shared_memory(job, staged_directory):
+    (job.directory / "forcing").symlink_to(staged_directory)
+    script = f"exec 4>result; cd -P forcing; (cd $OLDPWD; {WAIT_FOR_INBOX}); cat * >&4"
+    stop_and_resume(job, script, {}, {})
+    assert job.read_output() == {"result": b"staged"}
+
+
+@pytest.mark.xfail(strict=True, reason="FILE-201: the path /dev/shm/NAME is the ranks' own")
+def test_path_leads_to_the_hosts_shared_memory(job, staged_directory):
+    job.start(*OPTIONS, "cp", staged_directory / "input", "result")
+    job.finish()
+
+
+def test_link_to_a_replaced_input_is_not_published_from_the_host(job):
+    for path in (job.root / "tmp" / "a", job.root / "tmp" / "b", job.directory / "c"):
+        path.write_text("an earlier run")
+    (job.directory / "d").write_text("unchanged")
+    script = """
+        echo new >$TMPDIR/a; rm $TMPDIR/b c; echo new >$TMPDIR/b
+        ln -s $TMPDIR/a written; ln -s $TMPDIR/b replaced; ln -s c removed; ln -s d kept
+    """
+    launcher = job.start(*OPTIONS, "sh", "-ec", script)
+    job.finish()
+    assert job.read_output() == {"kept": b"unchanged"}
+    assert "removed" in launcher.stderr
