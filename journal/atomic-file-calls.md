@@ -13,7 +13,7 @@ Only the chosen ones were built. The others were reasoned about.
 
 | Call | Chosen | Rejected |
 |---|---|---|
-| `rename` | The server notes that a thread's last two lookups found one inode which had not both names. The tracer asks after the call, and repeats it. | `ESTALE` for the second lookup: a revalidation swallows it, and the kernel retries only once. A second node id for the name: one file would have two page caches. |
+| `rename` | The server notes that a thread's last two lookups found one inode which had not both names. The tracer asks after the call, and repeats it. It also does so after an `EEXIST`, unless both names exist under their locks. | `ESTALE` for the second lookup: a revalidation swallows it, and the kernel retries only once. A second node id for the name: one file would have two page caches. |
 | An append of several requests, or with `RWF_APPEND` | The tracer announces its size. The file's size stays locked at the home until the last part. | Gathering the parts: up to 2 GiB in the server, and confirmed bytes that are not stored yet. Reserving the range: readers would see zeros. |
 | `flock` on a directory | The tracer turns it into an `ioctl` on the same description. The thread itself waits, and the release of the description unlocks. | A lock that the tracer holds: it cannot see the last close. |
 | `getcwd` | The tracer turns it into a `getxattr`, with the arguments in the program's own buffer. | An answer by the tracer, which would wait for other nodes while all ranks wait for it. |

@@ -54,10 +54,8 @@ def test_directories_and_their_locks_equal_mpiexec_through_faults(sandbox_job):
     sandbox_job.assert_equal_to_mpiexec(sys.executable, "stale_caches.py", "restored")
 
 
-@pytest.mark.parametrize("link_count", [1, 2])
-@pytest.mark.parametrize("function", ["rename", "link"])
-def test_rename_between_the_kernels_lookups_is_detected(job, function, link_count):
-    """Group 0 waits for group 2 after its lookup of the source. A link is no race."""
+def run_between_lookups(job, call, change, link_count=1):
+    """Group 1 runs `change` while `call` waits for group 2, after its lookup of `old`."""
     directory, placement = job[0].run("os.stat('.').st_ino"), Placement(0, 3)
     names = {placement.get_entry_owner(directory, b"%d" % index): index for index in range(50)}
     paths = {"old": str(names[0]), "new": str(names[2])}
@@ -67,14 +65,28 @@ def test_rename_between_the_kernels_lookups_is_detected(job, function, link_coun
     job[1].run("os.path.exists(new)")
     job.groups[0].run_command("drop_connections", (2,))
     job.unreachable_groups.add(2)
-    job[0].start("os.rename(old, new)", **paths)
+    job[0].start(call, **paths)
     wait_until(job.count_deferred_requests)
     job.unreachable_groups.clear()
-    job[1].run(f"os.{function}(old, new)")
+    job[1].run(change)
     job.make_reachable()
-    job[0].get_result()
+    return job[0].get_result()
+
+
+@pytest.mark.parametrize("link_count", [1, 2])
+@pytest.mark.parametrize("function", ["rename", "link"])
+def test_rename_between_the_kernels_lookups_is_detected(job, function, link_count):
+    run_between_lookups(job, "os.rename(old, new)", f"os.{function}(old, new)", link_count)
     has_race = job[0].run(f"{CONTROL_IMPORT}\nsend_command(Command.CHECK_RENAME, os.getpid())")
     assert has_race == (function == "rename")
+
+
+@pytest.mark.parametrize("function", ["unlink", "stat"])
+def test_conflict_of_names_that_never_existed_together_is_detected(job, function):
+    call = "ctypes.CDLL(None).renameat2(-100, old.encode(), -100, new.encode(), 1)"
+    assert run_between_lookups(job, call, f"os.{function}(old); Path(new).touch()") == -1
+    has_race = job[0].run(f"{CONTROL_IMPORT}\nsend_command(Command.CHECK_CONFLICT, os.getpid())")
+    assert has_race == (function == "unlink")
 
 
 def test_restore_keeps_the_parents_of_a_removed_directory(job):

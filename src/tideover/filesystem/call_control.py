@@ -22,9 +22,10 @@ class Command(enum.IntEnum):
     END_APPEND = 3
     PREPARE_MAPPING = 4
     PREPARE_COPY = 5  # The kernel is about to read the inode through its page cache.
+    CHECK_CONFLICT = 6  # Whether a concurrent change may have caused a rename's `EEXIST`.
 
 
 def send_command(command: Command, tid: int, inode: int = 0, byte_count: int = 0) -> bool:
-    """Return the answer to `CHECK_RENAME`, or False."""
+    """Return the answer to a check, or False."""
     record = CONTROL_RECORD.pack(command, tid, inode, byte_count)
     return bool(control_server(CONTROL_IOCTL, record)[0])

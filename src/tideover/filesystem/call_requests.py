@@ -37,6 +37,10 @@ class CallRequests:
         match command:
             case Command.CHECK_RENAME:
                 return self.races.take_race(tid)
+            case Command.CHECK_CONFLICT:
+                return await self.context.device.gate.run_request(
+                    self.races.take_false_conflict(tid)
+                )
             case Command.BEGIN_APPEND:
                 await self.appends.end_append(tid)
                 self.appends.begin_append(tid, inode, byte_count)

@@ -95,7 +95,7 @@ class FileSystem:
         data = FileData(context, inodes, directories, caches)
         self._inodes, self._directories = inodes, directories
         self._listings = Listings(context, inodes, directories)
-        races = RenameRaces(context, inodes)
+        races = RenameRaces(context, inodes, namespace)
         names = NameRequests(context, namespace, data, caches, races)
         FileRequests(context, names, namespace, data, caches, locks, self._listings, races)
         ExtendedAttributeRequests(context, inodes)

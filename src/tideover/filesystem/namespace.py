@@ -144,6 +144,15 @@ class Namespace:
         finally:
             await self._call(owner, self._directories.unlock_name, _DIRECTORY_MOVE_MUTEX)
 
+    async def has_entries(self, names: set[Name]) -> bool:
+        """Return whether all `names` exist at one instant. Their directories must be writable."""
+        async with contextlib.AsyncExitStack() as stack:
+            for name in sorted(names):
+                is_anchor = name[1] in self._context.layout.get_anchors(name[0])
+                if not is_anchor and not await stack.enter_async_context(self._lock_entry(name)):
+                    return False
+        return True
+
     async def _rename_locked(self, old: Name, new: Name, flags: int, has_move_mutex: bool) -> bool:
         """Return False, with no change, if the rename needs the mutex."""
         async with contextlib.AsyncExitStack() as stack:

@@ -1,15 +1,18 @@
 """Detects the renames that the kernel has answered from two lookups of different instants.
 
 The kernel looks up the source and then the target. If another group renames the first to the
-second in between, both are one inode. The kernel takes them for two links, and returns 0, or
-`EEXIST` with RENAME_NOREPLACE, without a request. The tracer repeats such a call.
+second in between, both are one inode. The kernel takes them for two links, and returns 0 without a
+request. With RENAME_NOREPLACE it returns `EEXIST` likewise, though the source may have disappeared
+before the target appeared. The tracer repeats such a call.
 """
 
+import errno
 from typing import NamedTuple
 
 from tideover.filesystem.context import ServerContext
 from tideover.filesystem.inodes import Inodes
-from tideover.filesystem.records import Attributes, Name
+from tideover.filesystem.namespace import Namespace
+from tideover.filesystem.records import PROGRAM_ERRORS, Attributes, Name
 
 _Lookup = tuple[Name, int]  # With the inode, or 0.
 
@@ -23,8 +26,8 @@ class _ThreadLookups(NamedTuple):
 
 
 class RenameRaces:
-    def __init__(self, context: ServerContext, inodes: Inodes) -> None:
-        self._context, self._inodes = context, inodes
+    def __init__(self, context: ServerContext, inodes: Inodes, namespace: Namespace) -> None:
+        self._context, self._inodes, self._namespace = context, inodes, namespace
         self._lookups: dict[int, _ThreadLookups] = {}
 
     async def record_lookup(self, tid: int, name: Name, attributes: Attributes | None) -> None:
@@ -42,6 +45,19 @@ class RenameRaces:
     def take_race(self, tid: int) -> bool:
         """Return whether the thread's last two lookups found one inode that had not both names."""
         return self._lookups.pop(tid, _ThreadLookups()).has_race
+
+    async def take_false_conflict(self, tid: int) -> bool:
+        """Return whether the names of the thread's last two lookups do not both exist now."""
+        previous, latest, _ = self._lookups.pop(tid, _ThreadLookups())
+        if previous is None or latest is None:
+            return False
+        names = {previous[0], latest[0]}
+        if not all(self._context.kernel.find_inode(parent) for parent, _ in names):
+            return True
+        try:
+            return not await self._namespace.has_entries(names)
+        except PROGRAM_ERRORS as error:  # A directory has been removed, or cannot be changed.
+            return error.errno == errno.ENOENT
 
     def clear_lookups(self) -> None:
         """Call while no thread is in a system call."""

@@ -77,7 +77,7 @@ def check_rename(tid: int, registers: Registers) -> int | RepeatedCall:
         return file_calls.check_write(tid, registers)
     if not _is_on_mount(read_file_identity(b"/").device):
         return registers.result
-    if not send_command(Command.CHECK_RENAME, tid):
+    if not send_command(Command.CHECK_CONFLICT if registers.result else Command.CHECK_RENAME, tid):
         return registers.result
     # The lookups may be those of earlier calls, if this one was on another file system.
     with contextlib.suppress(OSError):  # Another group has moved the directory.
