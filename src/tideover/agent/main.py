@@ -20,6 +20,7 @@ from tideover.agent.logs.descriptions import describe_start
 from tideover.agent.notifications import Notifier
 from tideover.agent.provisioning.provisioner import Provisioner
 from tideover.agent.settings import NodeSettings
+from tideover.agent.startup.finished_job import check_finished_job
 from tideover.agent.startup.format_version import raise_format_version
 from tideover.agent.startup.job_options import check_job_options
 from tideover.agent.startup.registration import describe_job, register_job
@@ -31,7 +32,7 @@ from tideover.agent.stdin import store_stdin
 from tideover.agent.supervisor_messages import AgentFailed
 from tideover.connections.framing import encode_frame
 from tideover.errors import ConfigurationError, CorruptDataError, StoreError, TideoverError
-from tideover.protocol.records import JobDescription, Outcome
+from tideover.protocol.records import JobDescription, Outcome, Record
 from tideover.store.base import RejectedRequestError, Store
 from tideover.store.commit_log import CommitLog
 from tideover.store.evidence import print_evidence_location
@@ -182,6 +183,22 @@ def _check_notice() -> None:
         raise EarlyNoticeError
 
 
+def _check_finished_job(
+    store: Store,
+    settings: NodeSettings,
+    job: JobDescription,
+    identity: dict[str, str],
+    tail: Record,
+) -> None:
+    """A machine that was requested before the finish must not outlive a refusal."""
+    try:
+        check_finished_job(store, settings, job, identity, tail)
+    except (ConfigurationError, CorruptDataError):
+        if settings.provisioning:
+            Provisioner(settings.provisioning, settings, store, job.job_id).release_own_machine()
+        raise
+
+
 def _join_job(
     settings: NodeSettings, *, is_supervised: bool
 ) -> tuple[Store, JobDescription, NodeSettings, Outcome | None]:
@@ -219,6 +236,8 @@ def _join_job(
                 start_index, outcome = join_run(store, job.job_id, settings.run_id, tail)
                 settings = replace(settings, start_index=start_index)
             is_late = outcome is not None or tail.kind == "finish"
+            if tail.kind == "finish":
+                _check_finished_job(store, settings, job, proposed.identity, tail)
             if not is_late:
                 check_store_identity(JobClient(store, settings.token), settings.store_location)
                 check_job_options(store, settings, _check_notice)

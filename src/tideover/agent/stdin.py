@@ -15,8 +15,10 @@ from tideover.agent.context import NodeContext
 from tideover.agent.files.store_requests import PollDelay
 from tideover.agent.settings import NodeSettings
 from tideover.errors import ConfigurationError, StoreError
+from tideover.filesystem.content.chunks import compute_digest
 from tideover.filesystem.content.stored_records import (
     get_record_prefix,
+    put_record,
     read_or_create_record,
     read_record,
 )
@@ -25,6 +27,8 @@ from tideover.store.base import Store
 from tideover.support.tasks import run_in_thread
 
 MAX_STDIN_BYTES = 64 << 20
+# A pipe that the command has only inherited, as under ssh, may never deliver a byte or end.
+SILENT_PIPE_TIMEOUT_SECONDS = 1.0
 
 
 class PipedInput(msgspec.Struct, frozen=True, array_like=True):
@@ -54,6 +58,47 @@ async def store_stdin(store: Store, job: JobDescription, settings: NodeSettings)
             "the standard input differs from that of the job's first start. Resume the job with "
             "that input or with `< /dev/null`, or start again with --fresh"
         )
+
+
+def has_other_stdin(store: Store, job: JobDescription, settings: NodeSettings) -> bool:
+    """Return whether this process's standard input has bytes, and not those of a finished job.
+
+    If the job's pipe had bytes, wait for the end of this one. `register_job` compares two files.
+    """
+    path = settings.program.stdin_path
+    if path == os.devnull or (path and not job.has_piped_stdin):
+        return False
+    digest = _read_digest(store, job)
+    if digest is None and job.has_piped_stdin:
+        return False  # The job has finished before its pipe, so it has not read a byte.
+    has_bytes = digest not in (None, _compute_input_digest(PipedInput()))
+    if not has_bytes and not select.select([0], [], [], SILENT_PIPE_TIMEOUT_SECONDS)[0]:
+        return False
+    own = _read_stdin()
+    if not own.data or _compute_input_digest(own) == digest:
+        return False
+    return job.has_piped_stdin or compute_digest(own.data).hex() != job.stdin_digest
+
+
+def save_stdin_digest(store: Store, job: JobDescription) -> None:
+    """Keep what `has_other_stdin` needs, before the job's records are deleted."""
+    if digest := _read_digest(store, job):
+        put_record(store, _get_digest_key(job.job_id), digest)
+
+
+def _read_digest(store: Store, job: JobDescription) -> bytes | None:
+    if data := read_record(store, _get_digest_key(job.job_id)):
+        return msgspec.msgpack.decode(data, type=bytes)
+    data = read_record(store, _get_key(job.job_id))
+    return _compute_input_digest(_decode(data)) if data else None
+
+
+def _compute_input_digest(piped_input: PipedInput) -> bytes:
+    return compute_digest(msgspec.msgpack.encode(piped_input))
+
+
+def _get_digest_key(job_id: str) -> str:
+    return f"used-inputs/{job_id}/stdin"
 
 
 async def fetch_stdin(context: NodeContext) -> PipedInput:

@@ -84,6 +84,8 @@ def clean_job(
             directories.remove("chunks")
     if is_sandboxed and not deletes_final_state:  # The kept checkpoints refer to the input records.
         directories = [name for name in directories if name != "claims"]
+    if is_sandboxed and "claims" in directories and not is_dry_run:
+        _save_input_digests(client, tail)
     chunk_count = _delete_chunks(client, needed_digests, is_dry_run) if needed_digests else 0
     if chunk_count:
         print(f"{verb} {chunk_count} of {job_name}/chunks/, which no kept checkpoint needs")
@@ -101,6 +103,20 @@ def clean_job(
         print(f"the job {job_name!r} is running or can be resumed, so its state is kept")
     elif not (directories or chunk_count or incomplete_writes):
         print("nothing to delete")
+
+
+def _save_input_digests(client: "JobClient", tail: "Record") -> None:
+    """A later start of the finished job compares its inputs with these."""
+    from tideover.agent.stdin import save_stdin_digest
+    from tideover.filesystem.inputs.changes import save_used_inputs
+    from tideover.store.base import StoreFullError
+
+    try:
+        save_stdin_digest(client.store, client.job)
+        if tail.output:
+            save_used_inputs(client.store, client.job, tail.output.checkpoint_id)
+    except (CorruptDataError, StoreFullError) as error:
+        print(f"a later start cannot compare the job's inputs: {error}")
 
 
 def _find_needed_chunks(

@@ -7,13 +7,16 @@ import sys
 from itertools import chain
 from pathlib import Path
 
+from tideover.agent.files.settings import PRIVATE_DIRECTORY_VARIABLES
 from tideover.agent.startup.executable import is_python
 from tideover.agent.startup.program import FurtherCommand, Program
+from tideover.agent.startup.rank_environment import NATIVE_LEVEL, get_rank_environment
 from tideover.cli.commands import CommandText, split_commands
 from tideover.cli.options import JobOptions
 from tideover.errors import ConfigurationError
 from tideover.forwarding.build import build_libraries as build_forwarding_libraries
 from tideover.mpi.service import build_libraries
+from tideover.sandbox.environment import create_rank_environment
 from tideover.sandbox.machine import check_machine
 from tideover.sandbox.settings import SPECIAL_DIRECTORIES, is_below_any
 from tideover.supervisor.messages import RankCommand
@@ -54,6 +57,7 @@ def create_program(options: JobOptions) -> Program:
         raise ConfigurationError("\n".join(problem.describe() for problem in problems))
     build_libraries()
     exported = chain(options.passed_variables or (), *(text.variables for text in further))
+    passed_variables = tuple(item for item in exported if "=" not in item)
     build_forwarding_libraries()
     return Program(
         target=command.words[0],
@@ -69,10 +73,21 @@ def create_program(options: JobOptions) -> Program:
         launch_directory=os.getcwd(),
         job_directories=job_directories,
         secret_paths=_list_secret_paths(options.token_file),
-        passed_variables=tuple(item for item in exported if "=" not in item),
+        passed_variables=passed_variables,
+        exported_variables=_read_exported_variables(passed_variables),
         may_reset_connections=options.may_reset_connections,
         stdin_path=locate_stdin(),
     )
+
+
+def _read_exported_variables(names: tuple[str, ...]) -> dict[str, bytes]:
+    """A credential and a private directory may differ between two starts of a job."""
+    environment = os.environ | get_rank_environment(NATIVE_LEVEL)
+    return {
+        name: os.fsencode(value)
+        for name, value in create_rank_environment(environment).items()
+        if name in names and value == environment[name] and name not in PRIVATE_DIRECTORY_VARIABLES
+    }
 
 
 def _create_command(text: CommandText, index: int, options: JobOptions) -> RankCommand:

@@ -98,7 +98,7 @@ def run_program(
         detail = f", and its output is in {output_location}" if has_output(result.store) else ""
         print_message(
             f"the job {node.job_name!r} has already finished{detail}. Nothing was run, "
-            "even if a variable has changed. Use --fresh to run it again."
+            "even if a variable without -x has changed. Use --fresh to run it again."
         )
     elif outcome.state == "finished":
         detail = "it wrote no other files" if has_temporary_files else "it wrote no files"

@@ -6,17 +6,14 @@ import time
 from tideover.admin.liveness import POLL_SECONDS, RESUME_SILENCE_SECONDS, is_job_running
 from tideover.admin.operations import ABANDONED_RUN_OUTCOME
 from tideover.agent.files.copied_store import record_store_copy
-from tideover.agent.files.finished_output import check_finished_output
 from tideover.agent.settings import NodeSettings
+from tideover.agent.startup.finished_job import check_finished_job
 from tideover.agent.startup.format_version import raise_format_version
-from tideover.agent.startup.input_comparison import list_added_names
 from tideover.agent.startup.registration import describe_job, register_job
 from tideover.agent.startup.restart import add_origin, import_origin
 from tideover.agent.startup.runs import is_run_id_used
 from tideover.agent.startup.upgrade import upgrade_job
-from tideover.archive.released.jobs import is_released_job
 from tideover.errors import ConfigurationError, CorruptDataError
-from tideover.filesystem.inputs.changes import list_changed_inputs
 from tideover.launcher.deletion import discard_job, discard_leftovers, get_deletion_silence
 from tideover.launcher.event_recorder import LAST_NODE_KEY, get_subject_id, list_node_indices
 from tideover.launcher.job_lock import JobLock, JobRunningError, create_running_error, lock_job
@@ -79,20 +76,8 @@ def prepare_job(settings: ClusterSettings, lock: JobLock | None = None) -> tuple
             raise create_running_error(node.store_location, node.job_name)
     if tail.kind != "finish":
         record_store_copy(store, job)
-    elif tail.output and not is_released_job(job):
-        if paths := list_changed_inputs(store, job.job_id):
-            raise ConfigurationError(
-                f"the job has finished, but {len(paths)} of the files that it read have changed "
-                f"since, such as {paths[0]!r}; nothing was run. Choose another --job, or discard "
-                "its output with --fresh."
-            )
-        if names := list_added_names(job, proposed.identity, node):
-            raise ConfigurationError(
-                f"the job has finished, but its --input directories have {len(names)} new files, "
-                f"such as {names[0]!r}; nothing was run. Choose another --job, discard its output "
-                "with --fresh, or exempt them with --ignore-file."
-            )
-        check_finished_output(store, node, job, tail.output.checkpoint_id)
+    else:
+        check_finished_job(store, node, job, proposed.identity, tail)
     return store, tail
 
 

@@ -12,6 +12,8 @@ from pathlib import Path
 
 from tideover.agent.settings import NodeSettings
 from tideover.agent.startup.program import (
+    EXPORTED_KEY_FORMAT_VERSION,
+    EXPORTED_KEY_PREFIX,
     INPUT_KEY_PATTERN,
     describe_differences,
     format_input_key,
@@ -79,6 +81,10 @@ def compare_identities(
     def select_items(items: dict[str, str]) -> dict[str, str]:
         matches = filter(None, map(INPUT_KEY_PATTERN.fullmatch, items))
         selected = {key: items[key] for key in items if not INPUT_KEY_PATTERN.fullmatch(key)}
+        if job.initial_format_version < EXPORTED_KEY_FORMAT_VERSION:
+            selected = {
+                key: items[key] for key in selected if not key.startswith(EXPORTED_KEY_PREFIX)
+            }
         inputs = [match for match in matches if match["name"] not in unchecked_names]
         for index, match in enumerate(sorted(inputs, key=lambda item: int(item["index"])), start=1):
             selected[format_input_key(index, match["name"])] = items[match.string]

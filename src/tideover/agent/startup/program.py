@@ -21,6 +21,8 @@ STORE_NAME = "tideover-store"
 _GENERATED_DIRECTORY = re.compile(
     rf"{STORE_NAME}|__pycache__|tideover-([0-9a-f]{{32}}|nodes?-\w{{8}})"
 )
+EXPORTED_KEY_PREFIX = "the value of -x "
+EXPORTED_KEY_FORMAT_VERSION = 4  # A job that an earlier format has created lacks those keys.
 INPUT_KEY_PATTERN = re.compile(r"input file (?P<index>\d+) \((?P<name>.*)\)", re.DOTALL)
 
 
@@ -43,6 +45,7 @@ class Program(msgspec.Struct, frozen=True, kw_only=True):
         job_directories: Directories besides `launch_directory` in which the ranks may write.
         secret_paths: The token and key files, which are hidden from the ranks.
         passed_variables: Variables that reach the ranks although they hold a credential.
+        exported_variables: The values of those that are no credential or private directory.
         variables: The values that the command line gives to the variables of `target`.
         may_reset_connections: A restore may reset a connection to an outside service.
         stdin_path: The standard input of rank 0, or None for a pipe.
@@ -54,6 +57,7 @@ class Program(msgspec.Struct, frozen=True, kw_only=True):
     job_directories: tuple[str, ...] = ()
     secret_paths: tuple[str, ...] = ()
     passed_variables: tuple[str, ...] = ()
+    exported_variables: dict[str, bytes] = {}
     variables: dict[str, str] = {}
     may_reset_connections: bool = False
     stdin_path: str | None = os.devnull
@@ -113,6 +117,8 @@ def compute_identity(
         identity |= {key + suffix: value for key, value in items}
     for item in program.further_commands:
         identity[f"-n of command {item.command.index + 1}"] = str(item.rank_count)
+    for name, value in program.exported_variables.items():
+        identity[EXPORTED_KEY_PREFIX + name] = _hash_value(value)
     phases = {"--pre": program.pre_command, "--post": program.post_command}
     identity |= {option: text for option, text in phases.items() if text}
     inputs = [
@@ -144,7 +150,7 @@ def _describe_command(command: RankCommand, launch_directory: str) -> dict[str, 
     if (script := _find_script(command)) and not script.is_dir():
         identity["script"] = _hash_file(script, "script")
     for name, value in command.variables.items():  # A value may be a credential.
-        identity[f"-x {name}"] = hashlib.sha256(value.encode()).hexdigest()[:32]
+        identity[f"-x {name}"] = _hash_value(value.encode())
     for name, path in resolve_libraries(target, command.variables).items():
         identity[f"library {name}"] = _hash_file(path, "library")
     return identity
@@ -171,6 +177,10 @@ def describe_differences(expected: dict[str, str], actual: dict[str, str]) -> li
         f"{key}: expected {format_value(expected.get(key))}, found {format_value(actual.get(key))}"
         for key in sorted(keys or dict(changes))
     ]
+
+
+def _hash_value(value: bytes) -> str:
+    return hashlib.sha256(value).hexdigest()[:32]
 
 
 def _hash_file(path: Path, description: str) -> str:

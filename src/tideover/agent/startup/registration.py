@@ -38,7 +38,8 @@ from tideover.support.comparison import compute_file_digest
 # What an interrupted deletion leaves, or a node of the deleted job writes before it exits.
 _LEFTOVER_KEY = re.compile(
     r"(checkpoints|chunks|claims|digests|events|launchers|log|options|provisioning|rank-logs"
-    r"|receipts|runs)/([^/]+/)?[0-9a-f]{32}(/.+)?|heartbeats/[^/]+-[0-9a-f]+|imports/[\w-]+/\w+"
+    r"|receipts|runs|used-inputs)/([^/]+/)?[0-9a-f]{32}(/.+)?"
+    r"|heartbeats/[^/]+-[0-9a-f]+|imports/[\w-]+/\w+"
 )
 
 
