@@ -22,7 +22,12 @@ def replace_with_link(path, target):
 @pytest.mark.parametrize("is_cleaned", [False, True], ids=["kept", "cleaned"])
 def test_each_kind_of_changed_input_is_refused(job, is_cleaned):
     directory, script = job.directory, "cat - link empty plain ~/home $TMPDIR/staged >result"
-    paths = [directory / name for name in ("first", "plain", "home/home", "tmp/staged")]
+    paths = [
+        directory / "first",
+        directory / "plain",
+        job.root / "home/home",
+        job.root / "tmp/staged",
+    ]
     for path in paths:
         path.write_text("dt = 1")
     (directory / "second").write_text("dt = 2")
