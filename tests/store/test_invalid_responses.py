@@ -135,10 +135,16 @@ def test_piece_is_corrupt_only_if_repeated_reads_agree(open_bucket, mock_s3):
     checkpoints, key = CheckpointStore(open_bucket(mock_s3), "id"), ("1-1-1", 0)
     arguments = (key, 0, memoryview(bytearray(1)), compute_piece_digest(memoryview(b"x")), int)
     counter = itertools.count()
-    mock_s3.intercept = lambda request: (200, b"%d" % next(counter))
+
+    def replace_pieces(get_data):
+        mock_s3.intercept = lambda request: (
+            (200, get_data()) if request.key.endswith(".piece") else None
+        )
+
+    replace_pieces(lambda: b"%d" % next(counter))
     with pytest.raises(StoreError, match="different bytes"):
         checkpoints.download_piece(*arguments)
-    mock_s3.intercept = lambda request: (200, b"y")
+    replace_pieces(lambda: b"y")
     with pytest.raises(CorruptDataError, match="does not match its digest"):
         checkpoints.download_piece(*arguments)
 
