@@ -9,7 +9,7 @@ import numpy as np
 
 from tideover.archive.indexes import RankImage
 from tideover.archive.released import piece as released
-from tideover.archive.released.jobs import is_released_checkpoint
+from tideover.archive.released.jobs import get_released_identity, is_released_checkpoint
 from tideover.archive.stored_pages import Pages, StoredPages
 from tideover.checkpoint.pages import PAGE_BYTES, ZERO_DIGEST, PageReader
 from tideover.checkpoint.piece import PieceLabel, PieceReader
@@ -79,13 +79,19 @@ class StoredJob:
         # `tideover.init` resets the count of collectives, so a higher step can be an earlier one.
         commits.sort(key=lambda commit: commit.order, reverse=True)
         newer_commits = filter(self._has_ranks, tail.commits if tail else ())
-        if all(item.stage == "collectives" for item in (*commits, *newer_commits)):
+        if not any(map(self._follows_job_run, (*commits, *newer_commits))):
             return [
                 item
                 for item in commits
                 if item.is_final or item.is_boundary or (accepts_any_cut and item.cut_number > 1)
             ]
         return [item for item in commits if item.is_boundary and item.stage in ("steps", "return")]
+
+    def _follows_job_run(self, commit: Commit) -> bool:
+        """Formats 1 and 2 store no stage."""
+        if is_released_checkpoint(self.description, commit.checkpoint_id):
+            return EXECUTABLE_KEY not in get_released_identity(self.description)
+        return commit.stage != "collectives"
 
     def _has_ranks(self, commit: Commit) -> bool:
         """The first commit of an import or an upgrade has only files."""
@@ -176,8 +182,7 @@ class CheckpointReader:
         )
         self.is_released = is_released_checkpoint(description, commit.checkpoint_id)
         if self.is_released:
-            identity = description.upgrade.identity if description.upgrade else description.identity
-            self.has_state = EXECUTABLE_KEY not in identity
+            self.has_state = EXECUTABLE_KEY not in get_released_identity(description)
         else:
             self.has_state = commit.stage in ("steps", "return")
 

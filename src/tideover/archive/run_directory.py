@@ -24,7 +24,10 @@ from tideover.filesystem.records import (
     compute_host_inode,
     is_private,
 )
+from tideover.filesystem.settings import RANKS_DIRECTORY
 from tideover.filesystem.tables import TableSet
+
+_RANKS_PREFIX = os.fsencode(f"{RANKS_DIRECTORY}/")
 
 
 class TreeFile(NamedTuple):
@@ -99,8 +102,12 @@ class RunDirectory:
                     pending.append((child_path, compute_host_inode(inode, name, False)))
 
     def _find_anchors(self, path: bytes) -> list[int]:
-        records = self._records.items()
-        return [inode for inode, (_, item) in records if item.is_anchor and item.host_path == path]
+        is_rank_directory = path.startswith(_RANKS_PREFIX)  # An upgrade has created it.
+        return [
+            inode
+            for inode, (_, item) in self._records.items()
+            if (item.is_anchor or is_rank_directory) and item.host_path == path
+        ]
 
     def _read_tables(self, groups: list[TableSet]) -> None:
         shards: dict[int, Shards] = {}

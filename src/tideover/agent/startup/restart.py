@@ -19,6 +19,10 @@ from tideover.agent.startup.upgrade import create_conversion_settings
 from tideover.archive.importer import CheckpointImport
 from tideover.archive.initial_commit import write_initial_commit
 from tideover.archive.leases import Leases
+from tideover.archive.migration.converted_models import (
+    ConvertedModelImport,
+    list_working_directories,
+)
 from tideover.archive.migration.importer import ReleasedImport
 from tideover.archive.reader import CheckpointReader, StoredJob
 from tideover.archive.staged_files import HiddenInputs, list_changed_paths
@@ -168,13 +172,18 @@ def import_origin(
 def _check_final_state(checkpoint: CheckpointReader, tail: Record) -> None:
     """A finished job is continued from its end, unless the user names another step."""
     commit = checkpoint.commit
+    is_superseded = checkpoint.is_released and any(item.cut_number > 1 for item in tail.commits)
     is_last = commit.is_final or commit.stage == "return" or checkpoint.is_released
-    if tail.kind == "finish" and not is_last:
-        raise ConfigurationError(
-            "that job has finished without storing its final state, as with --skip-final-flush. "
-            "To continue from its last stored checkpoint, without the files that it has written "
-            f"since, pass --restart-from {checkpoint.job.name}@{commit.step}"
-        )
+    if tail.kind == "finish" and (is_superseded or not is_last):
+        problem = "has finished without storing its final state, as with --skip-final-flush"
+    elif is_superseded and not checkpoint.has_state:
+        problem = "has run since its upgrade, and has not finished"
+    else:
+        return
+    raise ConfigurationError(
+        f"that job {problem}. To continue from its last stored checkpoint, without the files that "
+        f"it has written since, pass --restart-from {checkpoint.job.name}@{commit.step}"
+    )
 
 
 def _get_hidden_inputs_key(job: JobDescription) -> str:
@@ -198,7 +207,14 @@ def _open_import(
     if checkpoint.is_released:
         return ReleasedImport(checkpoint, create_conversion_settings(settings, job, is_import=True))
     file_settings = create_server_settings(settings, job.job_id, 0)
-    return CheckpointImport(checkpoint, file_settings, is_state_only=settings.is_state_only)
+    if settings.migration and settings.migration.restart_hook:
+        raise ConfigurationError(
+            "--restart-hook needs the restart files of an earlier release, but this version has "
+            "saved that checkpoint. Omit `migrate` and the removed options, and use --pre"
+        )
+    is_converted = bool(list_working_directories(checkpoint.job.description))
+    importer_class = ConvertedModelImport if is_converted else CheckpointImport
+    return importer_class(checkpoint, file_settings, is_state_only=settings.is_state_only)
 
 
 @contextlib.contextmanager
