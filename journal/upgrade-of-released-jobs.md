@@ -43,7 +43,7 @@ that the release allowed, and `migrate --finish` then needs that checkpoint.
   thread of set-up that appended to a file after the load (measured). The load now waits until every other thread and child waits
   without a timeout, and stops by name otherwise.
 - *The stencil example keeps everything in `state`.* Its pieces hold the halo buffers as outside variables. The examples write
-  those before they read them, so they are the one exception to the decision by the piece.
+  those before they read them, so they are the one exception to the decision by the piece. The digests of their sources identify them.
 
 ## What is not exact by construction
 

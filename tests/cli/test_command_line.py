@@ -46,14 +46,7 @@ def test_contradictory_layout_is_refused(given):
     [
         ("-n", 4, PYTHON, "model.py"),
         ("-np", 4, "-ppn", 2, "model.py"),
-        (
-            "--ranks-per-node=2",
-            "--takeover=live",
-            "--shared-directory=.",
-            "--exec",
-            PYTHON,
-            "model.py",
-        ),
+        ("--ranks-per-node=2", "--takeover=live", "--exec", PYTHON, "model.py"),
         ("-n", 4, "-m", "model"),
     ],
     ids=["command", "script", "released", "module"],

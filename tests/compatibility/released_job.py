@@ -4,6 +4,7 @@ import shutil
 import signal
 import subprocess
 from pathlib import Path
+from textwrap import dedent, indent
 
 from tests.harness import builds, gated_jobs
 from tests.harness.commands import TIDEOVER, assert_equal_files, read_files
@@ -19,6 +20,28 @@ MARKER_OPTIONS = (
 )
 UPGRADE_MESSAGE = "upgraded the job to format version 4"
 FINISH_MESSAGE = "an earlier release runs it to its end"
+SCRIPT = """
+import glob, os, time
+import gate
+import numpy as np
+import tideover
+
+job = tideover.init()
+comm, directory, state = job.comm, job.output_directory, {{"total": 0}}
+{setup}
+
+def advance(state, step):
+    if step >= 12 and os.path.exists(os.path.expanduser("~/gate")):
+        print("gate", flush=True)
+        time.sleep(0.3)
+    while step == 290 and os.path.exists("/tideover/output") and not gate.is_open(0):
+        time.sleep(0.05)
+    state["total"] += comm.allreduce(step)
+{step}
+
+job.run(advance, state, 300)
+(directory / f"result_{{comm.rank}}.txt").write_text(repr(state))
+"""
 
 
 class ReleasedJob(SandboxJob):
@@ -53,6 +76,12 @@ class ReleasedJob(SandboxJob):
         builds.run_compiler(self.job.directory, "mpicc", *sources, *flags)
         options += ("--input", "settings.txt", *MARKER_OPTIONS * (mode == "MARKERS"))
         self.select(release, *options, "--exec", "./model", self.gate_path, gate_step)
+
+    def select_script(self, release, *options, setup="", step=""):
+        """Write `script.py`. After an upgrade it waits at gate 0 in step 290 of 300."""
+        sections = {"setup": dedent(setup), "step": indent(dedent(step), "    ")}
+        self.add_input("script.py", SCRIPT.format(**sections).encode())
+        self.select(release, *options, "script.py", ranks_per_node=1)
 
     def run_release(self, store_path):
         """Finish the job in `store_path` with the release, and return its output files."""
@@ -110,15 +139,22 @@ class ReleasedJob(SandboxJob):
         assert_equal_files(self.job.read_output(), expected)
         assert not (self.job.store_path / JOB_NAME / "unknown-output").exists()
 
-    def assert_refused(self, text):
-        """Assert that the plain command fails with `text`, and changes no object of the job."""
+    def stop_upgraded_job(self, *options, migrate_options=None):
+        """Upgrade the job, and stop it at gate 0."""
+        launcher = self.resume(*options, migrate_options=migrate_options)
+        self.advance_to_gate(0)
+        self.job.run_command("stop")
+        assert launcher.wait() == 130, launcher.describe_result()
+
+    def assert_refused(self, text, *options, migrate_options=None):
+        """Assert that the command fails with `text`, and changes no object of the job."""
 
         def read_objects():
             files = read_files(self.job.store_path / JOB_NAME)
             return {name: data for name, data in files.items() if "launchers/" not in name}
 
         expected = read_objects()
-        launcher = self.resume()
+        launcher = self.resume(*options, migrate_options=migrate_options)
         assert launcher.wait() == 1, launcher.describe_result()
         assert text in launcher.stderr
         assert_equal_files(read_objects(), expected)

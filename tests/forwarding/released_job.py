@@ -59,9 +59,10 @@ class ReleasedJob(SandboxJob):
         self.stdout += launcher.stdout
         self.gates.request_count = 0
 
-    def resume(self, **variables):
+    def resume(self, omitted_words=(), **variables):
         """Start the same command with the present version."""
-        return self.job.start(*self._options, prefix=self._prefix, **variables)
+        options = [word for word in self._options if word not in omitted_words]
+        return self.job.start(*options, prefix=self._prefix, **variables)
 
     def finish_and_compare(self):
         self.finish()

@@ -83,7 +83,7 @@ def test_shared_directory(job):
     options = ("--shared-directory", job.root / "shared")
     released, executable = ReleasedJob(job, "6543837"), build_executable(job, "shared_files.c")
     released.stop_release(2, 1, *options, "--input", ".", "--exec", executable)
-    released.resume()
+    released.resume(omitted_words=options)
     released.finish_and_compare()
 
 

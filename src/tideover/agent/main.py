@@ -27,7 +27,7 @@ from tideover.agent.startup.registration import describe_job, register_job
 from tideover.agent.startup.restart import add_origin, import_origin
 from tideover.agent.startup.runs import join_run
 from tideover.agent.startup.store_identity import check_store_identity
-from tideover.agent.startup.upgrade import apply_upgrade, upgrade_job
+from tideover.agent.startup.upgrade import apply_upgrade, describe_revert, upgrade_job
 from tideover.agent.stdin import store_stdin
 from tideover.agent.supervisor_messages import AgentFailed
 from tideover.connections.framing import encode_frame
@@ -117,6 +117,8 @@ def _describe_outcome(settings: NodeSettings, store: Store, outcome: Outcome, is
             return f"the job has finished, and wrote no {'other ' * has_temporary_files}files"
         return f"the job has finished, and its output is in {settings.output_location}"
     text = f"the job failed: {outcome.message}" if outcome.state == "failed" else "the job stopped"
+    if outcome.state == "failed" and (advice := describe_revert(store)):
+        text += f"\n{advice}"
     if is_late:
         text = f"run {settings.run_id} has ended, and only a new --run-id resumes the job; {text}"
     return text

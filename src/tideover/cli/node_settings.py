@@ -93,8 +93,6 @@ def create_node_settings(
     for pattern in options.ignored_files or ():
         if not (pattern and is_encodable(pattern)):
             raise ConfigurationError(f"--ignore-file needs a path in valid UTF-8, not {pattern!r}")
-    if options.shared_directory:
-        print_message("--shared-directory has no effect: all ranks share one run directory")
     program = create_program(options)
     if names := list_ambiguous_names(os.environ, program.passed_variables):
         print_message(

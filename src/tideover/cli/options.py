@@ -400,8 +400,6 @@ class JobOptions:
     ] = 600.0
     # `migrate` sets this to its `MigrationOptions`, as JSON.
     migration: Annotated[str | None, typer.Option(hidden=True)] = None
-    # What these promised always holds, or has one method left. A released job's command has them.
-    shared_directory: Annotated[Path | None, typer.Option(hidden=True)] = None
     job_directories: Annotated[
         list[Path] | None,
         typer.Option(

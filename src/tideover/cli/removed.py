@@ -10,6 +10,7 @@ REMOVED_OPTIONS = {
     "--final-step": _MARKER_STEP,
     "--restart-hook": _MARKER_STEP,
     "--restart-directory": _MARKER_STEP,
+    "--shared-directory": "omit it, since all ranks now share one run directory",
     "--ignore-divergence": "omit it, since a checkpoint now holds all of a program's state",
 }
 REMOVED_FLAGS = ("--ignore-divergence",)

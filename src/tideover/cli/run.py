@@ -67,6 +67,7 @@ def run_program(
     """Run a job on a cluster of processes on this machine. The same command resumes it."""
     from msgspec.structs import replace
 
+    from tideover.agent.startup.upgrade import describe_revert
     from tideover.cli.detachment import detach_launcher
     from tideover.cli.summary_file import check_summary_file, write_summary_file
     from tideover.launcher.launcher import run_job
@@ -113,7 +114,9 @@ def run_program(
         print_message(f"the job {node.job_name!r} stopped{reason}; {advice}")
     else:
         print_message(f"the job {node.job_name!r} failed: {outcome.message}")
-        if settings.is_fresh:
+        if advice := describe_revert(result.store):
+            print_message(f"the same command resumes it; {advice}")
+        elif settings.is_fresh:
             print_message("to resume the job, omit --fresh, which would discard it")
         else:
             print_message(

@@ -28,6 +28,9 @@ MERGE_SEGMENT_COUNT = 32
 FULL_SEGMENT_BYTES = 256 << 10
 """A merged segment of at least this size is not merged again."""
 
+REVERTED_PREFIX = "reverted/"
+"""The revert of an upgrade puts this before the key of what an earlier release cannot read."""
+
 _PREFIX = "events"
 _KEY = re.compile(r"(.+?)(?:\.([0-9]+)-([0-9]+))?\.jsonl")
 _READ_THREAD_COUNT = 32
@@ -181,7 +184,9 @@ def read_segments(
 
 def _list_segments(store: Store, prefix: str) -> Iterator[Segment]:
     """Yield disjoint segments that cover each stream, including one for each gap in the listing."""
-    matches = filter(None, map(_KEY.fullmatch, store.list_keys(prefix)))
+    keys = {*store.list_keys(prefix)}
+    keys.update(key[len(REVERTED_PREFIX) :] for key in store.list_keys(REVERTED_PREFIX + prefix))
+    matches = filter(None, map(_KEY.fullmatch, keys))
     segments = [Segment(match[1], int(match[2] or 0), int(match[3] or 0)) for match in matches]
     offsets: dict[str, int] = {}
     for segment in sorted(segments, key=lambda item: (item.stream, item.start, -item.end)):
@@ -198,8 +203,9 @@ def _read_segment(store: Store, segment: Segment) -> bytes | None:
 
     Return None if an object is shorter than the range in its key.
     """
-    if (data := store.get(segment.key)) is not None:
-        return data if len(data) >= segment.byte_count else None
+    for key in (segment.key, REVERTED_PREFIX + segment.key):
+        if (data := store.get(key)) is not None:
+            return data if len(data) >= segment.byte_count else None
     (stream, start, end), parts = segment, []
     for other in _list_segments(store, stream.rpartition("/")[0]):
         if other != segment and other.stream == stream and other.start < end and start < other.end:

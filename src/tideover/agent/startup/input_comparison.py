@@ -54,7 +54,7 @@ def list_unchecked_names(
             digests.get(name, empty_digest) == empty_digest or any(map(_has_message, paths))
         ):
             return True
-        is_ignored = any(_is_ignored(path, settings.ignored_files) for path in paths)
+        is_ignored = any(is_ignored_path(path, settings.ignored_files) for path in paths)
         return name in log_names or is_generated_name(name) or is_ignored
 
     return set(filter(is_unchecked, set(names) - explicit_names)) if directories else set()
@@ -105,7 +105,7 @@ def _derive_log_pattern(name: str) -> str:
     return "" if is_log else re.sub(r"\d+", "0", name)
 
 
-def _is_ignored(path: str, patterns: Iterable[str]) -> bool:
+def is_ignored_path(path: str, patterns: Iterable[str]) -> bool:
     return any(
         fnmatch.fnmatchcase(f"{path}/", f"{os.path.abspath(os.path.expanduser(pattern))}/*")
         for pattern in patterns

@@ -40,6 +40,7 @@ _LEFTOVER_KEY = re.compile(
     r"(checkpoints|chunks|claims|digests|events|launchers|log|options|provisioning|rank-logs"
     r"|receipts|runs|used-inputs)/([^/]+/)?[0-9a-f]{32}(/.+)?"
     r"|heartbeats/[^/]+-[0-9a-f]+|imports/[\w-]+/\w+"
+    r"|reverted/(events|rank-logs)/.+"
 )
 
 

@@ -1,9 +1,11 @@
 """Resumes a job of format 1 or 2: decides on its upgrade, and on the command of its ranks."""
 
+import contextlib
+import glob
 import os
 import shlex
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -13,7 +15,7 @@ from tideover.agent.settings import NodeSettings
 from tideover.agent.startup.cpu_features import INSTRUCTION_SET_KEY, remove_virtual_cpu
 from tideover.agent.startup.executable import resolve_libraries
 from tideover.agent.startup.format_version import create_mixed_version_error
-from tideover.agent.startup.input_comparison import compare_identities
+from tideover.agent.startup.input_comparison import compare_identities, is_ignored_path
 from tideover.agent.startup.program import list_input_names
 from tideover.agent.startup.registration import check_equal_jobs
 from tideover.archive.migration.converter import ConversionSettings
@@ -26,11 +28,14 @@ from tideover.archive.migration.upgrade import (
     get_checkpoint_id,
     get_released_job,
     is_upgraded,
-    revert_upgrade,
 )
 from tideover.archive.released.checkpoint import ReleasedCheckpoint
-from tideover.archive.released.jobs import get_released_kind, is_released_job
-from tideover.errors import ConfigurationError, CorruptDataError
+from tideover.archive.released.jobs import (
+    find_runtime_failure,
+    get_released_kind,
+    is_released_job,
+)
+from tideover.errors import ConfigurationError, CorruptDataError, TideoverError
 from tideover.protocol.records import FORMAT_VERSION, EarlierCommit, JobDescription, Record, Upgrade
 from tideover.store.base import Store, refuse_rejected_requests
 from tideover.store.commit_log import CommitLog
@@ -91,18 +96,6 @@ def upgrade_job(
     return proposed
 
 
-def revert_job(store: Store, name: str, token: str | None) -> None:
-    """Undo the upgrade of the job `name`. Raise `ConfigurationError` unless it is idle."""
-    log = CommitLog(store)
-    is_finished = (tail := log.read_tail()) is not None and tail.kind == "finish"
-    if not (is_finished or is_job_running(store, token, DELETION_SILENCE_SECONDS)):
-        revert_upgrade(store)
-    elif (job := log.read_job()) and job.upgrade:  # Another node may have reverted it.
-        raise ConfigurationError(
-            f"the upgraded job {name!r} is running or has finished; nothing was changed"
-        )
-
-
 def apply_upgrade(settings: NodeSettings, job: JobDescription) -> NodeSettings:
     """Return `settings` with the ranks' launcher, if `job` starts from a released checkpoint."""
     upgrade, program = job.upgrade, settings.program
@@ -133,6 +126,9 @@ def create_conversion_settings(
         find_mpi_library=lambda: resolve_libraries(program.target, program.variables).get(
             "libmpi.so.12"
         ),
+        is_excluded=create_exclusion_test(
+            settings.store_location, (*settings.hidden_paths, *settings.ignored_files)
+        ),
         token=settings.token,
         passed_variables=program.passed_variables,
         is_import=is_import,
@@ -143,13 +139,32 @@ def create_conversion_settings(
     )
 
 
+def create_exclusion_test(store_location: str, patterns: Sequence[str]) -> Callable[[str], bool]:
+    """Return whether a path is in the store, or at or below a match of `patterns`."""
+    return lambda path: is_ignored_path(path, (glob.escape(store_location), *patterns))
+
+
+def describe_revert(store: Store) -> str:
+    """Return the sentence that follows the failure of an upgraded job, or else ""."""
+    with contextlib.suppress(TideoverError):  # The store may be the failure's cause.
+        if (job := CommitLog(store).read_job()) and job.upgrade:
+            step = job.upgrade.source.step if job.upgrade.source else 0
+            return (
+                "this job was upgraded. If it fails in a way that its release did not, put "
+                "`migrate --finish` before `run` or `agent`: an earlier release then continues it "
+                f"from step {step}"
+            )
+    return ""
+
+
 def _needs_upgrade(
     log: CommitLog, job: JobDescription, tail: Record, settings: NodeSettings
 ) -> bool:
     """The ranks' check of variables is in their images, so only a new upgrade turns it off."""
     if job.upgrade is None:
         return is_released_job(job)
-    has_failed = tail.outcome is not None and tail.outcome.state == "failed"
+    # A new upgrade drops the progress, so no other failure leads to one.
+    has_failed = tail.outcome is not None and Check.UPGRADE.option in tail.outcome.message
     is_accepted = has_failed and Check.UPGRADE in settings.ignored_checks
     return not is_upgraded(log, job) or (job.upgrade.checks_variables and is_accepted)
 
@@ -178,6 +193,8 @@ def _run_upgrade(
     kind, source = get_released_kind(released.identity), find_source(log, job, tail)
     if tail.failure and tail.failure.is_permanent:
         raise ConversionError("has checkpoints that its release has found to be incomplete")
+    if job.upgrade is None and (message := find_runtime_failure(tail)):
+        raise ConversionError(f"was stopped by that release with an error ({message})")
     if IS_AARCH64:
         raise ConversionError("runs on AArch64, where MAX and MIN can differ from its release's")
     first_record = log.read(1) if job.origin else None

@@ -3,8 +3,10 @@
 A released checkpoint holds the results of that work. After the load, it would be done twice.
 """
 
+import contextlib
 import ctypes
 import os
+import stat
 import sys
 import threading
 import time
@@ -17,17 +19,20 @@ from tideover.support.call_numbers import Call
 TIMEOUT_SECONDS = 60.0
 _POLL_SECONDS = 0.02
 # The index of the argument that is a null pointer, or negative, for a wait without a timeout.
-_POINTER_TIMEOUTS = {Call.FUTEX: 3, Call.PPOLL: 2, Call.PSELECT6: 4, Call.SELECT: 4}
+_POINTER_TIMEOUTS = {Call.PPOLL: 2, Call.PSELECT6: 4, Call.SELECT: 4}
 _INTEGER_TIMEOUTS = {Call.POLL: 2, Call.EPOLL_WAIT: 3, Call.EPOLL_PWAIT: 3}
-_UNTIMED_CALLS = (Call.ACCEPT, Call.ACCEPT4, Call.RECVFROM, Call.RECVMSG, Call.WAIT4, Call.WAITID)
+_READING_CALLS = (Call.READ, Call.RECVFROM, Call.RECVMSG)
+_UNTIMED_CALLS = (Call.ACCEPT, Call.ACCEPT4, Call.WAIT4, Call.WAITID)
+_PASSIVE_OBJECTS = ("anon_inode:[eventfd]", "anon_inode:[eventpoll]", "anon_inode:[pidfd]")
 
 
 def wait_for_background_work() -> None:
     """Return when only the calling thread can wake any other thread of its process tree.
 
     Raises:
-        ProgramError: A thread or a child still runs, or waits with a timeout.
+        ProgramError: A thread or a child still runs, or waits for a timeout or an outside event.
     """
+    _stop_progress_monitor()
     deadline, previous = time.monotonic() + TIMEOUT_SECONDS, None
     while True:
         # Without a context switch between two samples, all threads were waiting at one time.
@@ -46,13 +51,17 @@ def wait_for_background_work() -> None:
         time.sleep(_POLL_SECONDS)
 
 
-def _iterate_threads(pid: int) -> Iterator[int]:
-    # tqdm's thread wakes periodically, and only redraws progress bars.
+def _stop_progress_monitor() -> None:
+    """tqdm's thread wakes periodically. The next progress bar starts another."""
     monitor_class = getattr(sys.modules.get("tqdm._monitor"), "TMonitor", ())
-    monitors = (item for item in threading.enumerate() if isinstance(item, monitor_class))
-    ignored_tids = {threading.get_native_id(), *(item.native_id for item in monitors)}
+    for thread in threading.enumerate():
+        if isinstance(thread, monitor_class):
+            thread.exit()
+
+
+def _iterate_threads(pid: int) -> Iterator[int]:
     try:
-        yield from set(procfs.list_threads(pid)) - ignored_tids
+        yield from set(procfs.list_threads(pid)) - {threading.get_native_id()}
         children = procfs.list_children(pid)
     except (FileNotFoundError, ProcessLookupError):
         return
@@ -69,15 +78,43 @@ def _describe_wait(tid: int) -> str | None:
         number, *words = procfs.read_file(f"/proc/{tid}/syscall").split()
         call = int(number) if number.isdigit() else None
         arguments = [int(word, 16) for word in words]
-        if call in _POINTER_TIMEOUTS:
-            is_idle = not arguments[_POINTER_TIMEOUTS[Call(call)]]
-        elif call in _INTEGER_TIMEOUTS:
-            is_idle = ctypes.c_int(arguments[_INTEGER_TIMEOUTS[Call(call)]]).value < 0
-        elif call == Call.READ:
-            is_idle = os.readlink(f"/proc/{tid}/fd/{arguments[0]}").startswith(("pipe:", "socket:"))
+        if call == Call.FUTEX:
+            is_idle = not arguments[3]
+        elif call in _POINTER_TIMEOUTS or call in _INTEGER_TIMEOUTS:
+            is_idle = not (_has_timeout(Call(call), arguments) or _has_event_source(tid))
+        elif call in _READING_CALLS:
+            is_idle = _is_local_channel(f"/proc/{tid}/fd/{arguments[0]}")
         else:
             is_idle = call in _UNTIMED_CALLS
     except (FileNotFoundError, ProcessLookupError):
         return None
     switches = status["voluntary_ctxt_switches"], status["nonvoluntary_ctxt_switches"]
     return " ".join(switches) if is_idle else None
+
+
+def _has_timeout(call: Call, arguments: list[int]) -> bool:
+    if call in _POINTER_TIMEOUTS:
+        return bool(arguments[_POINTER_TIMEOUTS[call]])
+    return ctypes.c_int(arguments[_INTEGER_TIMEOUTS[call]]).value >= 0
+
+
+def _has_event_source(tid: int) -> bool:
+    """Return whether a descriptor can become ready without a write of this machine's programs."""
+    for number in procfs.list_descriptors(tid):
+        with contextlib.suppress(FileNotFoundError):  # That of a listing is closed.
+            path = f"/proc/{tid}/fd/{number}"
+            is_stream = stat.S_IFMT(os.stat(path).st_mode) in (stat.S_IFIFO, stat.S_IFSOCK)
+            is_watched = is_stream or os.readlink(path).startswith("anon_inode:")
+            if number > 2 and is_watched and not _is_local_channel(path):
+                return True
+    return False
+
+
+def _is_local_channel(path: str) -> bool:
+    """A timer, a network socket, a named FIFO and the rank's standard input are none."""
+    target = os.readlink(path)
+    if target.startswith("socket:"):
+        return os.getxattr(path, "system.sockprotoname").startswith(b"UNIX")
+    if target.startswith("pipe:"):
+        return not (os.path.exists("/proc/self/fd/0") and os.readlink("/proc/self/fd/0") == target)
+    return target in _PASSIVE_OBJECTS

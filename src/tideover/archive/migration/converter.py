@@ -9,16 +9,10 @@ from pathlib import Path
 import msgspec
 
 from tideover.archive.initial_commit import upload_bytes
-from tideover.archive.migration.obstacles import ChangedInputError
+from tideover.archive.migration.input_checks import InputCheck
 from tideover.archive.migration.options import MigrationOptions
 from tideover.archive.migration.output_files import iterate_files, merge_files, store_chunks
 from tideover.archive.released.checkpoint import ReleasedCheckpoint, get_state_index
-from tideover.archive.released.file_record import (
-    Fingerprint,
-    decode_file_record,
-    decode_variable_digests,
-    list_changed_variables,
-)
 from tideover.archive.released.manifest import OutputSection
 from tideover.archive.released.piece import PieceReader
 from tideover.filesystem.initial_tables import InitialFile
@@ -36,6 +30,7 @@ class ConversionSettings:
     Attributes:
         environment: That of the ranks, with its credentials.
         find_mpi_library: Returns the `libmpi.so.12` that the executable links, if any.
+        is_excluded: As in `InputCheck`.
         is_import: For `--restart-from`, whose program and inputs may be new.
         is_state_only: The user accepts the loss of the variables outside `state`, or of those of
             an image's environment that it cannot decrypt.
@@ -46,6 +41,7 @@ class ConversionSettings:
     input_paths: Sequence[str] = ()
     input_names: Sequence[str] = ()
     find_mpi_library: Callable[[], Path | None] = lambda: None
+    is_excluded: Callable[[str], bool] = lambda path: False
     token: str = ""
     passed_variables: Sequence[str] = ()
     is_import: bool = False
@@ -68,7 +64,12 @@ class Converter:
         self, checkpoint: ReleasedCheckpoint, store: Store, settings: ConversionSettings
     ) -> None:
         self.checkpoint, self.store, self.settings = checkpoint, store, settings
-        self._checked_inputs: set[tuple[bytes, Fingerprint]] = set()
+        self.input_check = InputCheck(
+            checkpoint.job.seed,
+            settings.files.shared_directories[0],
+            settings.environment,
+            settings.is_excluded,
+        )
 
     def check_job(self, pace: Pace = lambda byte_count: None) -> None:
         """Refuse what `convert_rank` or `combine_ranks` would, with no write and no large read."""
@@ -78,7 +79,8 @@ class Converter:
             piece = self.checkpoint.read_without_state(rank)
             self.check_piece(piece)
             if not self.settings.is_import:
-                self._check_inputs(piece)
+                self.input_check.check_piece(piece)
+                self.input_check.check_tested_paths(piece)
             return self._create_result(piece, [])
 
         self.check_ranks(map_in_threads(check_rank, range(self.checkpoint.rank_count)))
@@ -123,38 +125,8 @@ class Converter:
         path = os.fsencode(f"{IMPORT_DIRECTORY}/{name}")
         return InitialFile(path, stat.S_IFREG | 0o600, 0, upload_bytes(self.store, data, pace))
 
-    def check_variables(self, digests: Mapping[str, bytes]) -> None:
-        """Compare the ranks' environment with the `digests` of a piece."""
-        seed, environment = self.checkpoint.job.seed, self.settings.environment
-        for name in list_changed_variables(digests, seed, environment):
-            raise ChangedInputError(f"has read another value of the environment variable {name}")
-
     def _create_result(self, piece: PieceReader, files: list[InitialFile]) -> RankResult:
         files += self.iterate_output(piece)
         is_compiled = EXECUTABLE_KEY in self.checkpoint.job.identity
         index = bytes(get_state_index(piece)) if is_compiled else b""
         return RankResult(files, piece.header.partial_line, index)
-
-    def _check_inputs(self, piece: PieceReader) -> None:
-        """The new run records the inputs as they are now, so they must be the released job's."""
-        self.check_variables(decode_variable_digests(piece.header.environment))
-        inputs = decode_file_record(piece.header.files).inputs
-        launch_prefix = os.path.join(os.fsencode(self.settings.files.shared_directories[0]), b"")
-        for recorded_path, fingerprint in inputs.fingerprints.items():
-            path = recorded_path
-            if path.startswith(inputs.working_prefix) and inputs.working_prefix != b"/":
-                path = launch_prefix + path.removeprefix(inputs.working_prefix)
-            if (
-                recorded_path in inputs.generated_paths
-                or (path, fingerprint) in self._checked_inputs
-            ):
-                continue
-            self._checked_inputs.add((path, fingerprint))
-            try:
-                is_equal = fingerprint.matches(path, may_grow=recorded_path in inputs.growing_paths)
-            except OSError:  # A later step's read would fail.
-                is_equal = recorded_path not in inputs.setup_paths
-            if not is_equal:
-                raise ChangedInputError(
-                    f"has read another version of the file {os.fsdecode(path)!r}"
-                )

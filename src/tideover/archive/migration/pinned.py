@@ -16,10 +16,20 @@ from importlib import metadata
 from pathlib import Path
 
 from tideover.errors import ConfigurationError
+from tideover.support.architecture import IS_AARCH64
+from tideover.support.console import print_message
 
 PINNED_COMMIT = "abdf0b4d47e946f34d475cd44b78516c20c73f37"
 PINNED_VERSION = "0.1.0"  # A released job's identity has it.
 _PACKAGE_PATH = "src/tideover"
+# The client in a released image has the bytes that this version compiles.
+_COMPILER_REQUIREMENT = "ziglang==0.17.1"
+_CHECK_COMPILER = (
+    "from importlib.metadata import version\n"
+    f"raise SystemExit('ziglang==' + version('ziglang') != {_COMPILER_REQUIREMENT!r})"
+)
+_BUILD_ENGINE = "from tideover.native.build import build_library; build_library()\n"
+_BUILD_CLIENT = "from tideover.compiled.calls.build import build_libraries; build_libraries()\n"
 _ADVICE = (
     f"Pass --release PATH before `run` or `agent`. PATH is a full clone of tideover's Git "
     f"repository, which has the commit {PINNED_COMMIT[:8]}, or else the `tideover` executable of "
@@ -36,13 +46,50 @@ def locate_package(path: str | None) -> Path | None:
     return None if path and not os.path.isdir(path) else _install_commit(path, 2) / _PACKAGE_PATH
 
 
-def locate_command(path: str | None, format_version: int) -> list[str]:
-    """Return the command of an earlier tideover, for a job that began in `format_version`."""
+def locate_command(path: str | None, format_version: int, is_compiled: bool) -> list[str]:
+    """Return the command of an earlier tideover, for a job that began in `format_version`.
+
+    Args:
+        is_compiled: The job runs a compiled model, which needs further libraries.
+    """
     if path and not os.path.isdir(path):
         if not os.access(path, os.X_OK):
             raise ConfigurationError(f"--release {path} is no directory or executable. {_ADVICE}")
         return [path]
-    return [str(_install_commit(path, format_version) / "bin" / "python"), "-P", "-m", "tideover"]
+    directory = _install_commit(path, format_version)
+    python = [str(directory / "bin" / "python"), "-P"]
+    with (directory / "lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        _install_compiler(python)
+        has_client = is_compiled and not IS_AARCH64
+        _run_installation_step([*python, "-c", _BUILD_ENGINE + _BUILD_CLIENT * has_client])
+    return [*python, "-m", "tideover"]
+
+
+def _install_compiler(python: list[str]) -> None:
+    """It is only a build dependency, so an installation of tideover lacks it."""
+
+    def can_run(*words: str) -> bool:
+        return subprocess.run([*python, *words], capture_output=True).returncode == 0
+
+    if can_run("-c", _CHECK_COMPILER):
+        return
+    print_message(f"installing {_COMPILER_REQUIREMENT}, to build the earlier release")
+    if not can_run("-m", "pip", "--version"):
+        _run_installation_step([*python, "-m", "ensurepip"])
+    _run_installation_step([*python, "-m", "pip", "install", "--no-user", _COMPILER_REQUIREMENT])
+
+
+def _run_installation_step(command: list[str]) -> None:
+    result = subprocess.run(
+        command, stdin=subprocess.DEVNULL, capture_output=True, text=True, errors="replace"
+    )
+    if result.returncode:
+        reason = (result.stderr.strip().splitlines() or [f"exit code {result.returncode}"])[-1]
+        raise ConfigurationError(
+            f"cannot build the earlier release, which needs {_COMPILER_REQUIREMENT} ({reason}); "
+            f"nothing was changed. Install that package next to tideover. {_ADVICE}"
+        )
 
 
 def _install_commit(repository: str | None, format_version: int) -> Path:

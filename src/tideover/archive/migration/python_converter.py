@@ -8,6 +8,7 @@ import msgspec
 
 from tideover.archive.migration import pinned_loader
 from tideover.archive.migration.converter import Converter, RankResult
+from tideover.archive.migration.identity import is_state_only_example
 from tideover.archive.migration.obstacles import (
     ConversionError,
     list_runtime_obstacles,
@@ -25,8 +26,6 @@ from tideover.store.base import Bytes
 from tideover.store.checkpoints import Pace
 
 _ROOT_NAME = "output"
-# Their steps change only buffers besides `state`, and write those before they read them.
-_STATE_ONLY_EXAMPLES = ("tideover.examples.solver", "tideover.examples.stencil")
 
 
 class PythonConverter(Converter):
@@ -49,7 +48,7 @@ class PythonConverter(Converter):
 
     @property
     def _omits_variables(self) -> bool:
-        is_example = self.checkpoint.job.identity.get("main module") in _STATE_ONLY_EXAMPLES
+        is_example = is_state_only_example(self.checkpoint.job.identity)
         return is_example or (self.settings.is_import and self.settings.is_state_only)
 
     def _needs_pinned_loader(self, piece: PieceReader) -> bool:
@@ -88,7 +87,7 @@ class PythonConverter(Converter):
             needs_pinned_loader=self._needs_pinned_loader(piece),
             is_import=self.settings.is_import,
             signatures=header.signatures if self.settings.is_import else b"",
-            kept_keys=("scratch",) * (job.identity.get("main module") in _STATE_ONLY_EXAMPLES),
+            kept_keys=("scratch",) * is_state_only_example(job.identity),
             generators=header.global_generators,
             until_result=None if self.settings.is_import else self.checkpoint.commit.is_final,
             propagates_nan=job.initial_format_version > 1,
@@ -109,6 +108,8 @@ class PythonConverter(Converter):
     def combine_ranks(self, results: Sequence[RankResult]) -> list[InitialFile]:
         roots = {_ROOT_NAME: self.settings.files.output_directory}
         description = records.ImportDescription(self.checkpoint.commit.step, roots)
+        if not self.settings.is_import:  # The same program has removed what the piece lacks.
+            description.former_paths = list(map(os.fsencode, roots.values()))
         files = [self.upload_file(records.DESCRIPTION_NAME, msgspec.msgpack.encode(description))]
         if self._is_untested:
             files.append(self.upload_file(UNTESTED_NAME, b""))

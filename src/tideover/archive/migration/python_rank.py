@@ -27,9 +27,11 @@ from tideover.archive.migration.generators import (
     has_native_states,
     restore_generators,
 )
+from tideover.archive.migration.output_writers import OutputWriters
 from tideover.archive.migration.pinned_loader import PinnedLoader
 from tideover.errors import ProgramError
 from tideover.filesystem.settings import IMPORT_DIRECTORY, OUTPUT_DIRECTORY
+from tideover.job.file_changes import InitialFiles
 from tideover.job.handle import Job, init
 from tideover.job.importing import Import
 from tideover.job.records import RankRecord
@@ -41,10 +43,8 @@ from tideover.support.libc import flush_streams
 
 RELEASED_NAME = "{rank}/released"
 UNTESTED_NAME = "untested"
-FINISH_ADVICE = (
-    "If the job cannot go on like this, put `migrate --finish` before `run` or `agent`: an "
-    "earlier release then continues it from its own checkpoint"
-)
+# mpi4py's `irecv` allocates this without touching it. The releases needed no buffer.
+_MAX_RECEIVE_BYTES = (1 << 31) - 1
 
 
 class ReleasedRank(msgspec.Struct, frozen=True, kw_only=True):
@@ -125,6 +125,8 @@ class _Resumption:
         self.seeds = ReleasedSeeds(released.seed, rank)
         self.until: Callable[[Any], object] | None = None
         self.variables: Variables | None = None
+        self.files: InitialFiles | None = None
+        self.writers: OutputWriters | None = None
         self._until_result = released.until_result
 
     def call_until(self, state: object) -> object:
@@ -142,8 +144,17 @@ class _Resumption:
         return result
 
     def check_variables(self) -> None:
-        """Raise `ProgramError` if steps have changed one since the load."""
-        if self.variables and (names := self.variables.find_changes(init()._discards.ranges).names):
+        """Raise `ProgramError` if steps have changed one since the load, or an input's offset."""
+        if not (self.variables and self.files):
+            return
+        names = self.variables.find_changes(init()._discards.ranges).names
+        files, file_names = self.files.find_changes()
+        names += [
+            f"the position in {os.fsdecode(file.path)}"
+            for file in files
+            if file.is_closed or (file.is_advanced and not file.is_writable)
+        ]
+        if names := names + file_names:
             raise ProgramError(
                 f"steps change {', '.join(names[:4])} outside `state`, but the job has resumed "
                 "from a checkpoint of the first release, which has only `state`. Such a variable "
@@ -162,15 +173,14 @@ class _ReleasedImport(Import):
     def run(self, advance: Callable[[Any, int], object], state: object) -> None:
         if self.resumption.released.wraps_steps:
             advance = vars(advance)["__wrapped__"]
-        try:
-            super().run(advance, state)
-        except Exception as error:
-            if not self.resumption.released.is_import:
-                error.add_note(FINISH_ADVICE)
-            raise
+        super().run(advance, state)
+        self.comm.Barrier()  # Rank 0 has emptied the import's directory.
+        if self.resumption.writers:
+            self.resumption.writers.clear()
         restore_generators(self.resumption.released.generators)
         if self.resumption.released.checks_variables:
-            self.resumption.variables = Variables(state, {"advance": advance})
+            self.resumption.variables = variables = Variables(state, {"advance": advance})
+            self.resumption.files = InitialFiles(variables.has_object)
 
     def prepare(self, advance: Callable[[Any, int], object], state: object) -> None:
         resumption, self._origins = self.resumption, StateOrigins()
@@ -275,7 +285,8 @@ def _install_resumption(resumption: _Resumption) -> None:
         resumption.check_variables()
         if resumption.loader:
             resumption.loader.finish_steps()
-        resumption.until = resumption.variables = None  # They keep the program's objects alive.
+        # They keep the program's objects alive.
+        resumption.until = resumption.variables = resumption.files = None
 
     _ReleasedImport.resumption = resumption
     Job.import_class, Job.run = _ReleasedImport, run  # type: ignore[method-assign,assignment]
@@ -284,6 +295,8 @@ def _install_resumption(resumption: _Resumption) -> None:
 def _adapt_mpi(*, propagates_nan: bool) -> None:
     """mpi4py's own reductions of objects have the releases' pairwise order already."""
     os.environ["MPI4PY_RC_FAST_REDUCE"] = "1"
+    memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    os.environ["MPI4PY_RC_IRECV_BUFSZ"] = str(min(_MAX_RECEIVE_BYTES, memory_bytes // 4))
     mpi: Any = importlib.import_module("mpi4py.MPI")
     name = f"group-{mpi.Get_processor_name().rpartition('-')[2]}"
     mpi.Get_processor_name = lambda: name
@@ -306,8 +319,11 @@ def main() -> None:
     if path.exists():
         released = msgspec.msgpack.decode(path.read_bytes(), type=ReleasedRank)
     _adapt_mpi(propagates_nan=released is None or released.propagates_nan)
+    writers = None if released and released.is_import else OutputWriters(rank)
     if released:
-        _install_resumption(_Resumption(released, rank))
+        resumption = _Resumption(released, rank)
+        resumption.writers = writers
+        _install_resumption(resumption)
     module = sys.modules["__main__"] = types.ModuleType("__main__")
     vars(module)["__builtins__"] = sys.modules["builtins"]
     if sys.argv[1] == "-m":

@@ -15,6 +15,7 @@ from tideover.archive.migration.converter import Converter
 from tideover.archive.migration.obstacles import ConversionError
 from tideover.archive.migration.output_files import create_link
 from tideover.archive.migration.restart_rank import CLIENT_NAME, LAUNCH_NAME, RestartLaunch
+from tideover.archive.released.jobs import uses_markers
 from tideover.archive.released.piece import PieceReader
 from tideover.archive.released.restart_files import (
     InputState,
@@ -80,7 +81,8 @@ class RestartFileConverter(Converter):
         if index.restart_check == "early" and not index.is_beginning:
             raise ConversionError("has not yet checked that the model's restart is exact")
         texts = (index.variables or {}).items()
-        self.check_variables({name: bytes.fromhex(text) for name, text in texts if text})
+        digests = {name: bytes.fromhex(text) for name, text in texts if text}
+        self.input_check.check_variables(digests)
         self._list_inputs(piece, index)
 
     def iterate_rank_files(self, piece: PieceReader, pace: Pace) -> Iterator[InitialFile]:
@@ -106,7 +108,7 @@ class RestartFileConverter(Converter):
             owns_directory=not (is_shared and rank),
             waiting_rank_count=self.checkpoint.rank_count if is_shared else 0,
             step=None if index.is_beginning else piece.header.step,
-            has_client=self.checkpoint.job.identity.get("--restart-marker") != "set",
+            has_client=not uses_markers(self.checkpoint.job.identity),
             hook=self.settings.migration.restart_hook if self.settings.migration else (),
             restart_paths=[file.path for file in index.files if file.location == "run"],
             tails=[tail for tail in index.tails if tail.write_pattern in ("open", "appended")],

@@ -75,25 +75,6 @@ def find_source(log: CommitLog, job: JobDescription, tail: Record) -> tuple[Comm
     raise CorruptDataError(f"record {source.index} lacks the checkpoint of step {source.step}")
 
 
-def revert_upgrade(store: Store) -> None:
-    """Give an idle job its released description and checkpoint again. Later progress is dropped."""
-    log = CommitLog(store)
-    if (job := log.read_job()) is None or job.upgrade is None:
-        return
-    log.replace_job(replace(job, upgrade=replace(job.upgrade, index=-1)))
-    while tail := log.read_tail():
-        source = find_source(log, job, tail)
-        commits = (source[0],) if source else ()
-        if tail.commits == commits:
-            log.replace_job(get_released_job(job, tail))
-            return
-        earlier = [item for item in tail.earlier if is_released_checkpoint(job, item.checkpoint_id)]
-        earlier = [item for item in earlier if item.step < (source[0].step if source else 0)]
-        record = tail.with_revocation() if tail.commits else tail.with_abandoned_flush()
-        record = replace(record, commits=commits, earlier=tuple(earlier))
-        log.append(replace(record, flush=None, output=None, identity=None))
-
-
 def get_checkpoint_id(tail: Record) -> str:
     """Return the id of an upgrade that follows `tail`: above all earlier ids, below all later."""
     return format_epoch((*tail.ballot, UPGRADE_COUNTER + tail.index))

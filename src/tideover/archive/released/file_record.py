@@ -50,6 +50,9 @@ class InputRecord(msgspec.Struct):
         setup_paths: The files that it read through step 0.
         generated_paths: Those of them that another rank wrote.
         growing_paths: The inputs to which another program may append.
+        lookups: For each glob pattern that set-up looked for, the hashed names of the matches.
+        has_directories: `lookups` includes some directories, and hashes more than the last name.
+        setup_end_ns: When all ranks of the first launch had finished step 0.
     """
 
     working_prefix: bytes = b"/"
@@ -57,6 +60,15 @@ class InputRecord(msgspec.Struct):
     setup_paths: set[bytes] = set()
     generated_paths: set[bytes] = set()
     growing_paths: set[bytes] = set()
+    lookups: dict[bytes, set[int]] = {}
+    has_directories: bool = False
+    setup_end_ns: int = 0
+
+
+class PresenceRecord(msgspec.Struct):
+    """`results` has the steps' last test for each hashed path, without its `working_prefix`."""
+
+    results: dict[int, bool] = {}
 
 
 class WriteRecord(msgspec.Struct):
@@ -77,6 +89,7 @@ class FileRecord(msgspec.Struct):
     inputs: InputRecord = msgspec.field(default_factory=InputRecord)
     writes: WriteRecord = msgspec.field(default_factory=WriteRecord)
     logs: LogRecord = msgspec.field(default_factory=LogRecord)
+    presence: PresenceRecord = msgspec.field(default_factory=PresenceRecord)
     temporary_files: list[msgspec.Raw] = []
     removed_files: list[msgspec.Raw] = []
 
