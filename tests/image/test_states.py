@@ -38,10 +38,17 @@ def test_states_of_one_kind_are_exact(feature, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "feature", ["partly_mapped_file", "mapping_locks", "spliced_pipe", "memory_policy"]
+    "feature",
+    ["partly_mapped_file", "mapping_locks", "spliced_pipe", "memory_policy", "stack_limit"],
 )
 def test_states_of_one_kind_are_exact_without_privileges(feature, tmp_path):
     result = check_states([f"generated 0 {feature}"], tmp_path, has_user_namespace=True)
+    assert result.restore_count > 0
+
+
+@pytest.mark.parametrize("has_file_server", [False, True])
+def test_executable_without_its_mode_bits_is_restored(has_file_server, tmp_path):
+    result = check_states(["single unexecutable_child"], tmp_path, has_file_server=has_file_server)
     assert result.restore_count > 0
 
 

@@ -18,6 +18,7 @@ from tideover.filesystem import kernel_protocol
 from tideover.image.contents import PlannedMemory
 from tideover.image.records import decode_image
 from tideover.paging.kernel.hashing import hash_page_range
+from tideover.paging.library import load_library
 from tideover.sandbox.sandbox import enter_sandbox
 from tideover.support.channel import create_socket_pair
 from tideover.tracing import safe_points
@@ -151,6 +152,7 @@ def serve_requests(connection):
         data = pickle.dumps(snapshot)
         run_memory_server(server_settings, descriptor, server_commands, server_events, data)
 
+    load_library()  # A virtual CPU would select a variant that is not built.
     sandbox = enter_sandbox(
         settings,
         server_settings and run_file_server,

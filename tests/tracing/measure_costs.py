@@ -17,13 +17,17 @@ def measure(function):
 def run_thread():
     (thread := threading.Thread(target=int)).start()
     thread.join()
+reader, writer = os.pipe()
+file = os.memfd_create("file")
 """
 FUNCTIONS = {
     "getppid": "os.getppid",
     "fstat": "lambda: os.fstat(0)",
     "getrusage": "lambda: resource.getrusage(0)",
     "signal": "lambda: signal.raise_signal(signal.SIGUSR1)",
-    "thread": "run_thread",
+    "file_write": "lambda: os.write(file, b'x')",
+    "pipe_pair": "lambda: (os.write(writer, b'x'), os.read(reader, 1))",
+    "thread": "run_thread",  # The last, since the process then keeps the second filter.
 }
 EXPRESSION = f"[measure(item) for item in ({', '.join(FUNCTIONS.values())})]"
 
@@ -38,6 +42,7 @@ def main():
     ):
         driver.enter().start_expressions(SET_UP)
         rows["launched"] = driver.evaluate(EXPRESSION)
+        rows["threaded"] = driver.evaluate(EXPRESSION)
         driver.restore()
         rows["restored"] = driver.evaluate(EXPRESSION)
     print(" " * 8, *(f"{name:>10}" for name in FUNCTIONS))

@@ -8,6 +8,8 @@ import errno
 import os
 import stat
 
+from msgspec import structs
+
 from tideover.filesystem import kernel_protocol as fuse
 from tideover.filesystem.context import ServerContext
 from tideover.filesystem.device import Request
@@ -94,7 +96,15 @@ class NameRequests:
         if stat.S_ISDIR(attributes.mode):
             node_id = self._kernel.node_ids.assign_directory_id(attributes.inode, request.node_id)
             attribute_timeout = 0  # Only GETATTR brings a directory's times up to date.
-        return fuse.pack_entry_reply(node_id, attributes, name_timeout, attribute_timeout)
+        return fuse.pack_entry_reply(
+            node_id, self._permit_execution(attributes), name_timeout, attribute_timeout
+        )
+
+    def _permit_execution(self, attributes: Attributes) -> Attributes:
+        """A running executable may have lost its x bits, without which PR_SET_MM_MAP refuses it."""
+        if self._context.is_restoring and stat.S_ISREG(attributes.mode):
+            return structs.replace(attributes, mode=attributes.mode | stat.S_IXUSR)
+        return attributes
 
     async def check_access(self, request: Request, mask: int) -> None:
         """Raise `EACCES` unless the owner's mode bits permit `mask`, as for `access`."""
@@ -167,7 +177,8 @@ class NameRequests:
         if not is_for_size or is_private(request.inode) or known.get_input_path() is None:
             needs_mtime = not is_for_size and request.pid != _SUPERVISOR_PID
             await self._refresh_attributes(request.inode, needs_mtime=needs_mtime)
-        return fuse.pack_attributes_reply(known.attributes, self._get_timeout(request.inode))
+        attributes = self._permit_execution(known.attributes)
+        return fuse.pack_attributes_reply(attributes, self._get_timeout(request.inode))
 
     async def _handle_setattr(self, request: Request) -> bytes:
         valid, size, atime, mtime, atime_part, mtime_part, mode, uid, gid = (

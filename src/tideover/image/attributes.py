@@ -29,6 +29,7 @@ def save_attributes(inspected: InspectedProcess, inspection: Inspection) -> Attr
         _read_oom_adjustment(pid) - _read_oom_adjustment(os.getpid()),
         answers.barrier_commands,
         arch.list_permitted_components(answers.permitted_components),
+        inspection.context.tracer.layout_stack_limits.get(pid),
     )
 
 
@@ -48,6 +49,7 @@ def restore_attributes(
     process: StoppedProcess, attributes: Attributes, restoration: Restoration
 ) -> None:
     """Call before the memory and the descriptors are restored."""
+    restoration.context.tracer.layout_stack_limits[process.pid] = get_stack_limits(attributes)[0]
     restoration.pass_files(process.leader, [(attributes.working_directory, os.O_PATH)])
     batch = restoration.calls.get_batch(process.leader)
     batch.add_call(Call.FCHDIR, 0)
@@ -78,14 +80,16 @@ def restore_restrictions(process: StoppedProcess, state: ProcessState) -> None:
 
 def get_stack_limits(attributes: Attributes) -> tuple[int, int]:
     """Return the limits for the execve of a restore, which leaves that much room for the stack."""
-    limit = attributes.limits[resource.RLIMIT_STACK][0]
+    present_limit = attributes.limits[resource.RLIMIT_STACK][0]
+    layout_limit = attributes.layout_stack_limit or present_limit
+    limit = max(present_limit, layout_limit, key=_order_limit)
     node_limit = resource.getrlimit(resource.RLIMIT_STACK)[1]
     if _order_limit(limit) > _order_limit(node_limit):
         expected = "unlimited" if limit == resource.RLIM_INFINITY else f"{limit} bytes"
         raise RestoreError(
             f"a stack limit was {expected}, and this node allows {node_limit} bytes (ulimit -Hs)"
         )
-    return limit, node_limit
+    return layout_limit, node_limit
 
 
 def _order_limit(limit: int) -> int:

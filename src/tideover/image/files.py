@@ -34,6 +34,7 @@ KERNEL_DIRECTORIES = (b"/proc/", b"/sys/")
 _MEMORY_FILE_PREFIX = b"/memfd:"
 _MFD_CLOEXEC, _MFD_ALLOW_SEALING = 1, 2
 _F_ADD_SEALS, _F_GET_SEALS, _F_SEAL_FUTURE_WRITE = 1033, 1034, 0x10  # Not in every Python build.
+_F_SEAL_EXEC = 0x20
 _DIGEST_BLOCK_BYTES = 1 << 18
 
 InodeKey = tuple[int, int]  # Device and inode number.
@@ -301,7 +302,9 @@ class RestoredFiles(contextlib.ExitStack):
     def _write_content(self, descriptor: int, file: SavedFile) -> None:
         self._sections.write_runs(descriptor, file.pages)
         os.ftruncate(descriptor, file.size)
-        os.fchmod(descriptor, stat.S_IMODE(file.mode))
+        # Until `restore_attributes`, since a running executable may have lost these bits.
+        added_bits = 0 if file.seals & _F_SEAL_EXEC else stat.S_IRWXU
+        os.fchmod(descriptor, stat.S_IMODE(file.mode) | added_bits)
 
     def _close_unlinked_descriptors(self) -> None:
         while self._unlinked_descriptors:

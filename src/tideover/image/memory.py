@@ -8,7 +8,8 @@ from collections import defaultdict
 
 from tideover.image import arch
 from tideover.image.contents import Range, list_gaps
-from tideover.image.records import AddressSpace, MemoryArea, SharedSegment
+from tideover.image.errors import RestoreError
+from tideover.image.records import AddressSpace, HostFile, MemoryArea, SharedSegment
 from tideover.image.retention import DIGEST_ADDRESSES, KeptRange, select_kept_ranges
 from tideover.image.state import Restoration
 from tideover.image.vdso import park_vdso, restore_vdso
@@ -54,6 +55,12 @@ def map_address_space(
         for start, kept in select_kept_ranges(space.areas, retained).items()
         if not any(low < kept.end and kept.start < high for (low, high), _ in attachments)
     }
+    executable = restoration.image.files[space.executable]
+    if isinstance(executable, HostFile) and not os.access(executable.path, os.X_OK):
+        raise RestoreError(
+            f"{os.fsdecode(executable.path)}, which was running at the checkpoint, is not"
+            " executable on this node; restore its mode with `chmod +x`"
+        )
     restoration.pass_files(leader, [(space.executable, os.O_RDONLY)])
     batch = calls.get_batch(leader)
     vdso = park_vdso(process, batch, mappings)

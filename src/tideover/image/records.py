@@ -277,6 +277,8 @@ class Signals(Record):
 
 
 class Attributes(Record):
+    """`layout_stack_limit` is the soft RLIMIT_STACK at the exec of the address space, if known."""
+
     working_directory: int
     umask: int
     limits: list[tuple[int, int]]
@@ -286,6 +288,7 @@ class Attributes(Record):
     oom_score_adjustment: int
     barrier_commands: list[int]
     permitted_components: list[int]
+    layout_stack_limit: int | None = None
 
 
 class ProcessState(Record):

@@ -2,11 +2,13 @@
 
 # mypy: disable-error-code="empty-body"
 
-from tideover.native.functions import allocate_on_stack, external, native
+from tideover.native.functions import allocate_on_stack, call_system, external, native
 from tideover.native.structures import Int32, Int32Array, Int64Array, Structure
 from tideover.support.architecture import IS_AARCH64
+from tideover.support.call_numbers import Call
 
 _CLOCK_MONOTONIC = 1
+_READ, _WRITE, _FCNTL, _F_SETSIG = int(Call.READ), int(Call.WRITE), int(Call.FCNTL), 10
 # `struct epoll_event` is packed on x86-64 only.
 EPOLL_DATA_OFFSET = 8 if IS_AARCH64 else 4
 EPOLL_EVENT_SIZE = EPOLL_DATA_OFFSET + 8
@@ -78,10 +80,6 @@ def eventfd(value: int, flags: int) -> Int32: ...
 @external
 def epoll_create1(flags: int) -> Int32: ...
 @external
-def eventfd_read(descriptor: int, value_address: int) -> Int32: ...
-@external
-def eventfd_write(descriptor: int, value: int) -> Int32: ...
-@external
 def epoll_ctl(epoll_descriptor: int, action: int, descriptor: int, event: int) -> Int32: ...
 @external
 def epoll_wait(epoll_descriptor: int, events: int, capacity: int, milliseconds: int) -> Int32: ...
@@ -91,6 +89,24 @@ def sched_yield() -> Int32: ...
 def clock_gettime(clock: int, time: Int64Array) -> Int32: ...
 @external
 def __errno_location() -> Int32Array: ...
+
+
+# The seccomp filters do not report these three calls if the runtime's own code makes them.
+@native
+def eventfd_read(descriptor: int, value_address: int) -> int:
+    return call_system(_READ, descriptor, value_address, 8, 0, 0, 0)
+
+
+@native
+def eventfd_write(descriptor: int, value: int) -> int:
+    words = Int64Array(allocate_on_stack(8))
+    words[0] = value
+    return call_system(_WRITE, descriptor, words, 8, 0, 0, 0)
+
+
+@native
+def set_descriptor_signal(descriptor: int, signal_number: int) -> int:
+    return call_system(_FCNTL, descriptor, _F_SETSIG, signal_number, 0, 0, 0)
 
 
 @native

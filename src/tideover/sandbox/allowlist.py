@@ -1,6 +1,7 @@
 """Which system calls a rank may make. docs/programs.md describes the classes."""
 
 import errno
+import fcntl
 import mmap
 import os
 import re
@@ -11,15 +12,26 @@ import termios
 import time
 
 from tideover.sandbox.isolation import SOCKET_CALLS
-from tideover.sandbox.seccomp import ALLOW, FAIL, TRACE, Case, Comparison, Rule, compile_filter
+from tideover.sandbox.seccomp import (
+    ALLOW,
+    FAIL,
+    RUNTIME_CODE_CASE,
+    TRACE,
+    Case,
+    Comparison,
+    Rule,
+    compile_filter,
+)
 from tideover.support import procfs
+from tideover.support.address_space import RUNTIME_DESCRIPTION_MARK
 from tideover.support.libc import Call, read_memory
 from tideover.tracing.affinity import AFFINITY_CALLS
-from tideover.tracing.arch import SIGNAL_RETURN_MARKER, Registers
+from tideover.tracing.arch import REPORTS_INTERRUPTIONS, SIGNAL_RETURN_MARKER, Registers
 from tideover.tracing.batch import END_CALL
 from tideover.tracing.file_calls import SIZED_CALLS, WRITE_FLAGS, WRITING_CALLS
 from tideover.tracing.file_identities import LISTING_CALLS, STATUS_CALLS
 from tideover.tracing.kills import PR_SET_PDEATHSIG, SIGNAL_INDICES
+from tideover.tracing.memory_locks import MCL_FUTURE
 from tideover.tracing.shared_calls import LOCK_COMMANDS, MAX_UNSPLIT_BYTES
 from tideover.tracing.tracer import ENDING_CALLS
 from tideover.tracing.virtual_cpu import FAULTING_MARKER
@@ -107,6 +119,8 @@ _CLONE_VFORK, _CLONE_PARENT, _CLONE_THREAD, _CLONE_UNTRACED = 0x4000, 0x8000, 0x
 _CLONE_NAMESPACES, _CLONE_NEWTIME = 0x7E020000, 0x80
 _THREAD_FLAGS = _CLONE_VM | _CLONE_FS | _CLONE_FILES | _CLONE_SIGHAND | _CLONE_THREAD
 _SHARING_FLAGS = _THREAD_FLAGS | _CLONE_VFORK | _CLONE_PARENT | _CLONE_UNTRACED
+THREAD_CLONE_CASE = Case(0, Comparison.EQUAL, _THREAD_FLAGS, _OBSERVE, _SHARING_FLAGS)
+_FUTEX_COMMAND_MASK, _FUTEX_WAIT = 0x7F, 0
 _F_SETLEASE, _F_NOTIFY = 1024, 1026
 _PR_SET_SECCOMP = 22
 # The dumpable flag, name, timer slack, memory bounds, subreaper flag, no_new_privs, huge page flag,
@@ -120,6 +134,10 @@ _ARCHITECTURE_OPTIONS = (0x1001, 0x1002, 0x1003, 0x1004, 0x1011, 0x1021, 0x1022,
 _SOCKET_FAMILIES = (socket.AF_UNIX, socket.AF_INET, socket.AF_INET6, socket.AF_NETLINK)
 _SIGN_BIT = 1 << 31
 _CPU_CLOCKS, _TIMER_ABSTIME = (time.CLOCK_PROCESS_CPUTIME_ID, time.CLOCK_THREAD_CPUTIME_ID), 1
+_CPU_CLOCK_CASES = (
+    *(Case(0, Comparison.EQUAL, clock, _OBSERVE) for clock in _CPU_CLOCKS),
+    Case(0, Comparison.HAS_ANY_BIT, _SIGN_BIT, _OBSERVE),  # Those of a given id.
+)
 # ld.so passes the second flag, and has just read the file's size.
 _UNOBSERVED_MAP_FLAGS = mmap.MAP_ANONYMOUS | mmap.MAP_DENYWRITE
 # A shorter timeout is not worth a stop at each call. It counts from its first interruption.
@@ -150,6 +168,8 @@ def create_filter(is_restored: bool, clock_cookie: int) -> bytes:
     }
     if SIGNAL_RETURN_MARKER:
         rules[Call.RT_SIGRETURN] = Rule(_OBSERVE, _match_values(0, (SIGNAL_RETURN_MARKER,), ALLOW))
+    if not REPORTS_INTERRUPTIONS:
+        rules |= _create_sleep_rules()
     if is_restored:
         names = "getpeername getsockname open openat"
         rules |= dict.fromkeys(
@@ -160,7 +180,7 @@ def create_filter(is_restored: bool, clock_cookie: int) -> bytes:
         rules[Call.SOCKET] = Rule(FAIL + errno.EAFNOSUPPORT, families)
         has_offsets = _match_values(5, (clock_cookie,), ALLOW)
         rules[Call.GETRUSAGE] = rules[Call.TIMES] = Rule(_OBSERVE, has_offsets)
-        rules[Call.CLOCK_GETTIME] = Rule(ALLOW, has_offsets + rules[Call.CLOCK_NANOSLEEP].cases)
+        rules[Call.CLOCK_GETTIME] = Rule(ALLOW, has_offsets + _CPU_CLOCK_CASES)
         rules[Call.GETSOCKOPT] = Rule(ALLOW, _match_values(2, (socket.SO_PEERCRED,), _OBSERVE))
         rules[Call.WAIT4] = Rule(_OBSERVE, _match_values(3, (0,), ALLOW))
     return compile_filter(rules, Rule(FAIL + errno.ENOSYS), _REFUSE_FOREIGN)
@@ -177,6 +197,8 @@ def describe_refusal(tid: int, registers: Registers, filter_data: int) -> str | 
         kind = "a semaphore adjustment (SEM_UNDO)"
     elif number in (Call.CLOCK_NANOSLEEP, Call.TIMER_SETTIME) and _has_cpu_deadline(tid, registers):
         kind = "an absolute time on a CPU clock"
+    elif number == Call.FCNTL and _sets_runtime_mark(registers):
+        kind = f"F_SETSIG with signal {RUNTIME_DESCRIPTION_MARK}, which the runtime reserves"
     else:
         return None
     return f"called {Call(number).name.lower()} for {kind}; a checkpoint cannot hold that"
@@ -186,7 +208,7 @@ def _create_argument_rules() -> dict[int, Rule]:
     forbidden = FAIL + errno.EPERM
     sharing_cases = (
         Case(0, Comparison.EQUAL, flags, ALLOW, _SHARING_FLAGS)
-        for flags in (_THREAD_FLAGS, 0, _CLONE_VM | _CLONE_VFORK, _CLONE_VFORK)
+        for flags in (0, _CLONE_VM | _CLONE_VFORK, _CLONE_VFORK)
     )
     long_timeout = Rule(
         ALLOW,
@@ -195,7 +217,6 @@ def _create_argument_rules() -> dict[int, Rule]:
             Case(3, Comparison.AT_LEAST, _MIN_OBSERVED_TIMEOUT_MS, _OBSERVE),
         ),
     )
-    other_clocks = Case(0, Comparison.HAS_ANY_BIT, _SIGN_BIT, _OBSERVE)  # Those of a given id.
     large_buffer = Rule(ALLOW, (Case(2, Comparison.AT_LEAST, MAX_UNSPLIT_BYTES + 1, _OBSERVE),))
     long_vector = Rule(ALLOW, (Case(2, Comparison.AT_LEAST, _MIN_OBSERVED_BUFFER_COUNT, _OBSERVE),))
     new_namespaces = _CLONE_NAMESPACES | _CLONE_NEWTIME
@@ -205,13 +226,19 @@ def _create_argument_rules() -> dict[int, Rule]:
             for call in _parse_calls("pidfd_send_signal rt_tgsigqueueinfo tgkill tkill")
         },
         Call.CLONE: Rule(
-            _REFUSE, (Case(0, Comparison.HAS_ANY_BIT, _CLONE_NAMESPACES, forbidden), *sharing_cases)
+            _REFUSE,
+            (
+                Case(0, Comparison.HAS_ANY_BIT, _CLONE_NAMESPACES, forbidden),
+                THREAD_CLONE_CASE,
+                *sharing_cases,
+            ),
         ),
         Call.UNSHARE: Rule(_REFUSE, (Case(0, Comparison.HAS_ANY_BIT, new_namespaces, forbidden),)),
         Call.FCNTL: Rule(
             ALLOW,
             _match_values(1, (_F_SETLEASE, _F_NOTIFY), _REFUSE)
-            + _match_values(1, LOCK_COMMANDS, _OBSERVE),
+            + _match_values(1, LOCK_COMMANDS, _OBSERVE)
+            + (RUNTIME_CODE_CASE, *_match_values(1, (fcntl.F_SETSIG,), _OBSERVE)),
         ),
         Call.IOCTL: Rule(ALLOW, _match_values(1, (termios.FIONREAD,), _OBSERVE)),
         **dict.fromkeys((Call.WRITE, Call.PWRITE64), large_buffer),
@@ -232,9 +259,13 @@ def _create_argument_rules() -> dict[int, Rule]:
         Call.OPENAT: Rule(ALLOW, (Case(2, Comparison.HAS_ANY_BIT, WRITE_FLAGS, _OBSERVE),)),
         Call.LSEEK: Rule(ALLOW, _match_values(2, (os.SEEK_END,), _OBSERVE)),
         Call.MMAP: Rule(_OBSERVE, (Case(3, Comparison.HAS_ANY_BIT, _UNOBSERVED_MAP_FLAGS, ALLOW),)),
-        Call.CLOCK_NANOSLEEP: Rule(ALLOW, (*_match_values(0, _CPU_CLOCKS, _OBSERVE), other_clocks)),
+        Call.CLOCK_NANOSLEEP: Rule(ALLOW, _CPU_CLOCK_CASES),
         Call.TIMER_SETTIME: Rule(
             ALLOW, (Case(1, Comparison.HAS_ANY_BIT, _TIMER_ABSTIME, _OBSERVE),)
+        ),
+        Call.MLOCKALL: Rule(ALLOW, (Case(0, Comparison.HAS_ANY_BIT, MCL_FUTURE, _OBSERVE),)),
+        Call.RT_SIGACTION: Rule(
+            ALLOW, _match_values(1, (0,), ALLOW) + _match_values(0, (signal.SIGSEGV,), _OBSERVE)
         ),
         Call.KILL: Rule(_OBSERVE, _match_values(1, (0,), ALLOW)),
         Call.EPOLL_WAIT: long_timeout,
@@ -242,8 +273,24 @@ def _create_argument_rules() -> dict[int, Rule]:
     }
 
 
+def _create_sleep_rules() -> dict[int, Rule]:
+    """Report each relative sleep, whose deadline the tracer can take only from its entry."""
+    is_absolute = Case(1, Comparison.HAS_ANY_BIT, _TIMER_ABSTIME, ALLOW)
+    is_wait = Case(1, Comparison.EQUAL, _FUTEX_WAIT, _OBSERVE, _FUTEX_COMMAND_MASK)
+    return {
+        Call.NANOSLEEP: Rule(_OBSERVE),
+        Call.CLOCK_NANOSLEEP: Rule(_OBSERVE, (*_CPU_CLOCK_CASES, is_absolute)),
+        Call.FUTEX: Rule(ALLOW, (*_match_values(3, (0,), ALLOW), is_wait)),
+    }
+
+
 def _match_values(index: int, values: tuple[int, ...], action: int) -> tuple[Case, ...]:
     return tuple(Case(index, Comparison.EQUAL, value, action) for value in values)
+
+
+def _sets_runtime_mark(registers: Registers) -> bool:
+    command, number = map(registers.get_int_argument, (1, 2))
+    return (command, number) == (fcntl.F_SETSIG, RUNTIME_DESCRIPTION_MARK)
 
 
 def _has_cpu_deadline(tid: int, registers: Registers) -> bool:

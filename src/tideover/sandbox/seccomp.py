@@ -6,6 +6,7 @@ import struct
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
+from tideover.support.address_space import RUNTIME_ADDRESSES
 from tideover.support.libc import Call, call_kernel
 from tideover.tracing.arch import AUDIT_ARCHITECTURE
 
@@ -15,6 +16,7 @@ TRACE = 0x7FF00000  # Plus a number below 65536 for the tracer.
 
 _LOAD, _AND, _JUMP, _RETURN = 0x20, 0x54, 0x05, 0x06
 _NUMBER_OFFSET, _ARCHITECTURE_OFFSET, _ARGUMENTS_OFFSET = 0, 4, 16  # In struct seccomp_data.
+_UPPER_ADDRESS_INDEX, _UPPER_ADDRESS_OFFSET = -1, 12  # Of the instruction pointer's upper half.
 _ALL_BITS = 0xFFFFFFFF
 _SET_MODE_FILTER = 1
 _FLAG_SPEC_ALLOW = 4  # Before Linux 5.16 a filter otherwise turns on slow speculation barriers.
@@ -38,6 +40,16 @@ class Case(NamedTuple):
     value: int
     action: int
     mask: int = _ALL_BITS
+
+
+# Allows a call from the runtime's addresses, at which no program has code.
+RUNTIME_CODE_CASE = Case(
+    _UPPER_ADDRESS_INDEX,
+    Comparison.EQUAL,
+    RUNTIME_ADDRESSES.start >> 32,
+    ALLOW,
+    -(len(RUNTIME_ADDRESSES) >> 32) & _ALL_BITS,
+)
 
 
 class Rule(NamedTuple):
@@ -96,7 +108,11 @@ def _compile_search(ranges: Sequence[tuple[int, Rule]]) -> list[bytes]:
 def _compile_rule(rule: Rule) -> list[bytes]:
     instructions = []
     for case in rule.cases:
-        instructions.append(_encode(_LOAD, _ARGUMENTS_OFFSET + 8 * case.argument_index))
+        is_address = case.argument_index == _UPPER_ADDRESS_INDEX
+        offset = (
+            _UPPER_ADDRESS_OFFSET if is_address else _ARGUMENTS_OFFSET + 8 * case.argument_index
+        )
+        instructions.append(_encode(_LOAD, offset))
         if case.mask != _ALL_BITS:
             instructions.append(_encode(_AND, case.mask))
         instructions.append(_encode(case.comparison, case.value & _ALL_BITS, skip_if_false=1))

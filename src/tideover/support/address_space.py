@@ -7,7 +7,7 @@ import resource
 RUNTIME_ADDRESSES = range(0x6600_0000_0000, 0x6700_0000_0000)
 MAX_FIRST_RUNTIME_DESCRIPTOR = 8192
 # The engine marks each of its open file descriptions with this value of F_SETSIG, and an image
-# omits exactly those. The C library reserves the signal for itself, so no program can use it.
+# omits exactly those. The C library reserves the signal, and the sandbox refuses it to programs.
 RUNTIME_DESCRIPTION_MARK = 32
 
 

@@ -10,7 +10,7 @@ import msgspec
 
 from tideover.errors import CorruptDataError
 from tideover.support.libc import Call, read_memory, write_memory
-from tideover.tracing import arch, file_calls, kills, ptrace, shared_calls, waits
+from tideover.tracing import arch, file_calls, kills, memory_locks, ptrace, shared_calls, waits
 from tideover.tracing.arch import Registers
 from tideover.tracing.cpu_clocks import CpuClocks, CpuTimes
 from tideover.tracing.file_identities import (
@@ -28,6 +28,7 @@ from tideover.tracing.tracee import Tracee
 
 # These also need their deadline from the entry, since the kernel does not keep it.
 TIMED_CALLS = (Call.EPOLL_WAIT, Call.EPOLL_PWAIT, Call.SEMTIMEDOP, Call.RT_SIGTIMEDWAIT)
+_SLEEPING_CALLS = (Call.NANOSLEEP, Call.CLOCK_NANOSLEEP, Call.FUTEX)
 SENDING_CALLS = (Call.KILL, Call.RT_SIGQUEUEINFO)
 CPU_TIME_CALLS = (Call.CLOCK_GETTIME, Call.GETRUSAGE, Call.TIMES)
 
@@ -141,7 +142,11 @@ class ObservedCalls:
             address = registers.instruction_pointer - len(arch.SYSTEM_CALL_INSTRUCTION)
             arguments = (arch.SIGNAL_RETURN_MARKER,)
             arch.write_registers(tid, registers.prepare_call(address, number, arguments))
-        elif number in TIMED_CALLS:
+        elif number == Call.MLOCKALL:
+            memory_locks.omit_future_flag(tracee, registers)
+        elif number in TIMED_CALLS or (
+            number in _SLEEPING_CALLS and not arch.REPORTS_INTERRUPTIONS
+        ):
             tracee.begin_wait(registers)
         if number == Call.RT_SIGTIMEDWAIT:
             signal_set, address = registers.arguments[:2]

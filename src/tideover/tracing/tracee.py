@@ -65,7 +65,9 @@ class Tracee:
         is_group_stopped: Whether a stop signal of the program has stopped its process.
         is_appending: Whether the file server has been told that its call is an append.
         vfork_child: The process for whose exec or exit the thread waits.
-        burst_end_time: Until then each call has an exit stop, since signals arrive from outside.
+        may_be_woken: Whether an interrupt, or a signal that another thread has dequeued, can end
+            its present or next call early.
+        has_repeated_entry: Whether its next call is one that the tracer has skipped for that.
     """
 
     def __init__(self, pid: int, tid: int) -> None:
@@ -73,7 +75,7 @@ class Tracee:
         self.is_held = self.is_interrupted = self.is_group_stopped = False
         self.is_appending = False
         self.vfork_child: int | None = None
-        self.burst_end_time = 0.0
+        self.may_be_woken = self.has_repeated_entry = False
         self.wait: Wait | None = None
         self.exit_handler: ExitHandler | None = None
         self._substitution: _Substitution | None = None
@@ -85,12 +87,11 @@ class Tracee:
 
     @property
     def needs_call_stops(self) -> bool:
-        is_deferring = self._deferred_mask is not None
-        return self.needs_exit_stop or is_deferring or time.monotonic() < self.burst_end_time
+        return self.needs_exit_stop or self._deferred_mask is not None
 
     def interrupt(self) -> None:
         ptrace.send_request(ptrace.Request.INTERRUPT, self.tid)
-        self.is_interrupted = True
+        self.is_interrupted = self.may_be_woken = True
 
     def restore_registers(self) -> Registers:
         """Cancel a call that has been prepared but not entered. Return the program's registers."""
@@ -119,7 +120,8 @@ class Tracee:
     def begin_wait(self, registers: Registers) -> None:
         """At the entry of a call with a relative timeout, record its exact deadline."""
         if self._substitution is None:
-            self.wait = Wait(waits.find_deadline(self.pid, registers, has_started=False))
+            deadline_ns = waits.find_deadline(self.pid, registers, has_started=False)
+            self.wait = Wait(deadline_ns, has_restart_block=arch.REPORTS_INTERRUPTIONS)
             self._substitution = _Substitution(registers)
 
     def replace_arguments(
@@ -186,8 +188,6 @@ class Tracee:
             arch.write_registers(self.tid, substitution.registers._replace(result=result))
         elif result != registers.result:
             arch.write_registers(self.tid, registers._replace(result=result))
-        elif self.burst_end_time and find_remainder(self.pid, registers):
-            is_interrupted = True
         if is_interrupted:
             self.interrupt()  # Another thread may take the signal, and leave this one no stop.
         else:

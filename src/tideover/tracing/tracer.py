@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import resource
 import signal
 import struct
 import time
@@ -17,6 +18,8 @@ from tideover.tracing.affinity import AFFINITY_CALLS, HiddenAffinities
 from tideover.tracing.arch import BATCH_SYSTEM_CALL_OFFSET, Registers
 from tideover.tracing.batch import CONTROL_ADDRESSES, CallBatch
 from tideover.tracing.call_restarts import CallRestarts
+from tideover.tracing.fault_actions import FaultActions
+from tideover.tracing.interruptible_calls import InterruptibleCalls, ThreadFilter
 from tideover.tracing.observed_calls import SENDING_CALLS, ObservedCalls
 from tideover.tracing.ptrace import Event, Request
 from tideover.tracing.queries import ProcessAnswers
@@ -34,7 +37,6 @@ ENDING_CALLS = (Call.EXECVE, Call.EXECVEAT, Call.EXIT_GROUP)  # These give up th
 _EXIT_POLL_SECONDS = 0.05  # The exit of a main thread before its other threads sends no SIGCHLD.
 _VDSO_LOOP_SECONDS = 0.001
 _RESTART_SECONDS = 1.0  # A thread whose file call is interrupted has at least this time to stop.
-_SIGNAL_BURST_SECONDS = 1.0
 _CONTINUATION_DESCRIPTION = "was stopped by the program, and continued by SIGCONT from outside"
 _SIG_IGN_ACTION = struct.pack("4Q", 1, 0, 0, 0)
 
@@ -67,15 +69,28 @@ TracerEvent = Exited | Refused | Killed
 
 
 class Tracer:
-    """Reaps all children of this process, which must call every method from the same thread."""
+    """Reaps all children of this process, which must call every method from the same thread.
 
-    def __init__(self, policy: CallPolicy, cpu: virtual_cpu.VirtualCpu | None = None) -> None:
+    Attributes:
+        layout_stack_limits: For each process, the soft RLIMIT_STACK at the exec that has laid its
+            address space out. mmap(2) allocates below that much room for the stack.
+    """
+
+    def __init__(
+        self,
+        policy: CallPolicy,
+        cpu: virtual_cpu.VirtualCpu | None = None,
+        thread_filter: ThreadFilter | None = None,
+    ) -> None:
         self._policy, self._cpu = policy, cpu
         self._statuses, self._signals = StatusQueue(), SignalFilter()
         self._tracees: dict[int, Tracee] = {}
         self._trees = TracedTrees(self._statuses, self._signals, self._tracees, {})
         self._calls = ObservedCalls(self._trees)
         self._restarts = CallRestarts(self._statuses)
+        self._interruptible = InterruptibleCalls(self._trees, thread_filter)
+        self._fault_actions = FaultActions(self._statuses)
+        self.layout_stack_limits: dict[int, int] = {}
         self.clock_cookie = self._calls.clocks.cookie
         self.affinities = HiddenAffinities(self._tracees)
         self._events: list[TracerEvent] = []
@@ -253,8 +268,9 @@ class Tracer:
         `scratch_directory` is a saved directory, in which the tracer creates files for the program.
         """
         self._calls.restore(data, scratch_directory)
+        self._interruptible.install_in_restored(self._trees.processes.values())
         if self._cpu:
-            processes = self._trees.processes.values()
+            self._fault_actions.read_actions(processes := self._trees.processes.values())
             virtual_cpu.enable_faulting(item for one in processes for item in one.threads.values())
 
     def _hold_threads(self, timeout_seconds: float, restarts_calls: bool) -> None:
@@ -367,7 +383,12 @@ class Tracer:
 
     def _get_tracee(self, tid: int) -> Tracee:
         if tid not in self._tracees:
-            self._tracees[tid] = Tracee(int(procfs.read_status(tid)["Tgid"]), tid)
+            status = procfs.read_status(tid)
+            self._tracees[tid] = Tracee(pid := int(status["Tgid"]), tid)
+            if pid == tid:
+                self._fault_actions.add_process(pid, parent_pid := int(status["PPid"]))
+                if parent_pid in self.layout_stack_limits:
+                    self.layout_stack_limits[pid] = self.layout_stack_limits[parent_pid]
             self.affinities.add_thread(tid)
             self._root_pids.discard(tid)  # An earlier process with this id may have been one.
         return self._tracees[tid]
@@ -377,6 +398,8 @@ class Tracer:
             shared_calls.end_append(self._tracees[tid])
         for table in (self._tracees, self._refusals, self._vdso_exits, self._trees.processes):
             table.pop(tid, None)
+        self.layout_stack_limits.pop(tid, None)
+        self._fault_actions.forget_process(tid)
         self._root_pids.discard(tid)
         self._starting_pids.discard(tid)
         self._calls.forget_thread(tid)
@@ -389,6 +412,7 @@ class Tracer:
         if self._restarts.restart_call(tracee, status):
             return
         if event == Event.STOP:
+            tracee.may_be_woken = False
             was_stopped, tracee.is_group_stopped = tracee.is_group_stopped, number != signal.SIGTRAP
             if was_stopped and self._signals.is_continued_from_outside(tracee.pid, tid):
                 self._events.append(Killed(tracee.pid, _CONTINUATION_DESCRIPTION))
@@ -414,7 +438,9 @@ class Tracer:
             self._vdso_exits.pop(tid, None)
             shared_calls.end_append(tracee)  # Another thread's exec has killed the main thread.
             self._tracees[tid] = Tracee(tid, tid)
+            self.layout_stack_limits[tid] = resource.prlimit(tid, resource.RLIMIT_STACK)[0]
             if self._cpu:
+                self._fault_actions.record_exec(tid)
                 virtual_cpu.enable_faulting_after_exec(self._statuses, tid)
             self._resume(self._tracees[tid])
         else:
@@ -451,12 +477,19 @@ class Tracer:
     def _handle_seccomp_stop(self, tracee: Tracee) -> None:
         tid = tracee.tid
         registers = arch.read_registers(tid)
-        if description := self._policy(tid, registers, ptrace.read_event_message(tid)):
+        filter_data = ptrace.read_event_message(tid)
+        if description := self._policy(tid, registers, filter_data):
             self._refuse_call(tracee, description)
+            return
+        if self._interruptible.repeat_woken_call(tracee, registers, filter_data):
+            self._resume(tracee)
             return
         if registers.call_number in AFFINITY_CALLS:
             self.affinities.begin_call(tracee, registers.call_number, registers.arguments[0])
+        elif registers.call_number == Call.RT_SIGACTION and self._cpu:
+            self._fault_actions.begin_call(tracee, registers)
         self._calls.begin_call(tracee, registers)
+        self._interruptible.begin_call(tracee, registers, filter_data)
         kill_target = kills.find_kill_target(tracee.pid, registers)
         self._calls.record_kill(kill_target)
         if registers.call_number in ENDING_CALLS:
@@ -484,6 +517,7 @@ class Tracer:
                 self._resume(tracee)
                 return
         if self._cpu and self._cpu.answer_instruction(tid, info):
+            self._fault_actions.undo_reset(tracee)
             self._resume(tracee)
             return
         registers = tracee.restore_registers()
@@ -494,25 +528,27 @@ class Tracer:
         if tracee.continue_call(registers) and own_info is not None and has_handler(tid, number):
             tracee.restore_registers()
             tracee.wait = None
-        if own_info is None or ptrace.read_queued_signals(tid, is_shared=True):
-            self._interrupt_other_threads(tracee, is_from_outside=own_info is None)
+        self._notify_other_threads(
+            tracee, own_info is None or bool(ptrace.read_queued_signals(tid, is_shared=True))
+        )
+        if own_info is not None and number == signal.SIGSEGV:
+            self._fault_actions.record_delivery(tracee.pid)
         if own_info is not None and tracee.pid in self._exit_callbacks and is_fatal(tid, number):
             self._run_exit_callbacks([tracee.pid])
         self._resume(tracee, 0 if own_info is None else number)
 
-    def _interrupt_other_threads(self, tracee: Tracee, is_from_outside: bool) -> None:
-        """`tracee` may take a signal that has woken another thread, which then has no stop.
+    def _notify_other_threads(self, tracee: Tracee, needs_stops: bool) -> None:
+        """`tracee` may have dequeued a signal that has woken another thread.
 
-        Any thread that leaves a stop can do so. Signals from outside come in bursts, so after one
-        the tracer sees the exit of every call for a while.
+        With `needs_stops` the tracer sees their sleeps, which the kernel would restart as a
+        restart_syscall(2) that delays a capture.
         """
-        threads = [other for other in self._tracees.values() if other.pid == tracee.pid]
-        for other in threads:
-            if is_from_outside and len(threads) > 1:
-                other.burst_end_time = time.monotonic() + _SIGNAL_BURST_SECONDS
-            if not (other is tracee or other.is_held):
-                with contextlib.suppress(ProcessLookupError):
-                    other.interrupt()
+        for other in self._tracees.values():
+            if other.pid == tracee.pid and not (other is tracee or other.is_held):
+                other.may_be_woken = True
+                if needs_stops:
+                    with contextlib.suppress(ProcessLookupError):
+                        other.interrupt()
 
     def _release(self, tracee: Tracee) -> None:
         tracee.is_held = tracee.is_interrupted = False

@@ -15,14 +15,14 @@ from tideover.tracing.arch import Registers
 _MAX_TRANSFER_BYTES = 0x7FFFF000  # MAX_RW_COUNT
 _MESSAGE_VECTOR = struct.Struct("16xQQ")  # msg_iov and msg_iovlen of struct msghdr
 
-_WRITE_CALLS = (Call.WRITE, Call.WRITEV, Call.PWRITEV2)
-_READ_CALLS = (Call.READ, Call.READV, Call.PREAD64, Call.PREADV, Call.PREADV2)
+WRITE_CALLS = (Call.WRITE, Call.WRITEV, Call.PWRITEV2)
+READ_CALLS = (Call.READ, Call.READV, Call.PREAD64, Call.PREADV, Call.PREADV2)
 _VECTOR_CALLS = (Call.WRITEV, Call.PWRITEV2, Call.READV, Call.PREADV, Call.PREADV2)
 # The index of the argument with the MSG_ flags.
-_FLAG_INDICES: dict[int, int] = {Call.SENDTO: 3, Call.RECVFROM: 3, Call.SENDMSG: 2, Call.RECVMSG: 2}
+FLAG_INDICES: dict[int, int] = {Call.SENDTO: 3, Call.RECVFROM: 3, Call.SENDMSG: 2, Call.RECVMSG: 2}
 # The index of the byte count. The kernel itself advances the offsets of these calls.
 _COUNT_INDICES: dict[int, int] = {Call.SENDFILE: 3, Call.COPY_FILE_RANGE: 4}
-_TRANSFER_CALLS = {*_WRITE_CALLS, *_READ_CALLS, *_FLAG_INDICES, *_COUNT_INDICES, Call.GETRANDOM}
+_TRANSFER_CALLS = {*WRITE_CALLS, *READ_CALLS, *FLAG_INDICES, *_COUNT_INDICES, Call.GETRANDOM}
 
 
 class Remainder(NamedTuple):
@@ -56,7 +56,7 @@ def _find_remainder(
     pid: int, number: int, arguments: tuple[int, ...], done_count: int
 ) -> Remainder | None:
     descriptor = arguments[0] & 0xFFFFFFFF
-    flags = arguments[_FLAG_INDICES[number]] & 0xFFFFFFFF if number in _FLAG_INDICES else 0
+    flags = arguments[FLAG_INDICES[number]] & 0xFFFFFFFF if number in FLAG_INDICES else 0
     buffer = _find_next_buffer(list_buffers(pid, number, arguments), done_count)
     if buffer is None or flags & socket.MSG_DONTWAIT:
         return None
@@ -80,9 +80,9 @@ def _find_remainder(
             return Remainder(number, arguments, 0)
         return Remainder(Call.RECVFROM, (descriptor, address, size, flags, 0, 0), size)
     file_type = _get_file_type(pid, descriptor)
-    if number in _WRITE_CALLS and file_type in (stat.S_IFIFO, stat.S_IFSOCK, stat.S_IFCHR):
+    if number in WRITE_CALLS and file_type in (stat.S_IFIFO, stat.S_IFSOCK, stat.S_IFCHR):
         return Remainder(Call.WRITE, (descriptor, address, size), size)
-    if number in _READ_CALLS and file_type == stat.S_IFCHR:  # The sandbox has no terminal.
+    if number in READ_CALLS and file_type == stat.S_IFCHR:  # The sandbox has no terminal.
         return Remainder(Call.READ, (descriptor, address, size), size)
     return None
 

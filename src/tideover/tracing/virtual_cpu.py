@@ -8,7 +8,7 @@ import os
 import re
 import signal
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from tideover.support import procfs
@@ -162,20 +162,24 @@ def enable_faulting(threads: Iterable[StoppedThread]) -> None:
 def enable_faulting_after_exec(statuses: StatusQueue, pid: int) -> None:
     """An exec turns it off. `pid` goes from its PTRACE_EVENT_EXEC to the exit of a call."""
     run_to_call_exit(statuses, pid)
-    registers, mask = x86_64.read_registers(pid), ptrace.read_signal_mask(pid)
-    vdso = procfs.find_vdso(pid)
-    offset = read_memory(pid, vdso.start, len(vdso)).index(x86_64.SYSTEM_CALL_INSTRUCTION)
-    ptrace.write_signal_mask(pid, _ALL_SIGNALS)
-    x86_64.write_registers(
-        pid, registers.prepare_call(vdso.start + offset, Call.ARCH_PRCTL, _ENABLING_ARGUMENTS)
-    )
-    owes_stop_signal = run_to_call_exit(statuses, pid)
-    if error_number := -x86_64.read_registers(pid).result:
+    if error_number := -run_vdso_call(statuses, pid, Call.ARCH_PRCTL, _ENABLING_ARGUMENTS):
         raise OSError(error_number, f"cannot enable CPUID faulting: {os.strerror(error_number)}")
-    x86_64.write_registers(pid, registers)
-    ptrace.write_signal_mask(pid, mask)
+
+
+def run_vdso_call(statuses: StatusQueue, tid: int, number: int, arguments: Sequence[int]) -> int:
+    """Return the result of a call in `tid`, which is in a signal's stop or at a call's exit."""
+    registers, mask = x86_64.read_registers(tid), ptrace.read_signal_mask(tid)
+    vdso = procfs.find_vdso(tid)
+    offset = read_memory(tid, vdso.start, len(vdso)).index(x86_64.SYSTEM_CALL_INSTRUCTION)
+    ptrace.write_signal_mask(tid, _ALL_SIGNALS)
+    x86_64.write_registers(tid, registers.prepare_call(vdso.start + offset, number, arguments))
+    owes_stop_signal = run_to_call_exit(statuses, tid)
+    result = x86_64.read_registers(tid).result
+    x86_64.write_registers(tid, registers)
+    ptrace.write_signal_mask(tid, mask)
     if owes_stop_signal:
-        os.kill(pid, signal.SIGSTOP)
+        os.kill(tid, signal.SIGSTOP)
+    return result
 
 
 def run_to_call_exit(statuses: StatusQueue, pid: int) -> bool:

@@ -9,8 +9,10 @@ import os
 import random
 import resource
 import select
+import shutil
 import socket
 import struct
+import subprocess
 import tempfile
 from pathlib import Path
 
@@ -285,6 +287,32 @@ class State:
 
         self.probes.append(read_memory_policy)
 
+    def add_stack_limit(self):
+        """The kernel allocates below the room that the limit has left for the stack at the exec."""
+        hard_limit = resource.getrlimit(resource.RLIMIT_STACK)[1]
+        limit = self.random.choice((4 << 20, 1 << 30, hard_limit))
+        limit = limit if hard_limit == resource.RLIM_INFINITY else min(limit, hard_limit)
+        resource.setrlimit(resource.RLIMIT_STACK, (limit, hard_limit))
+        first = check_result(libc.mmap(0, 1 << 32, 0, PRIVATE_MEMORY, -1, 0))
+
+        def compare_addresses():
+            address = check_result(libc.mmap(0, 1 << 32, 0, PRIVATE_MEMORY, -1, 0))
+            return address < first, abs(address - first) < 1 << 40
+
+        self.probes.append(compare_addresses)
+
+    def add_unexecutable_child(self):
+        path = shutil.copy("/bin/cat", tempfile.mkdtemp())
+        child = subprocess.Popen([path], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+        os.chmod(path, 0o644)
+
+        def use_child():
+            child.stdin.write(b"x")
+            is_same = os.path.samefile(path, f"/proc/{child.pid}/exe")
+            return child.stdout.read(1), is_same, os.stat(path).st_mode, os.access(path, os.X_OK)
+
+        self.probes.append(use_child)
+
     def add_kernel_views(self):
         def list_mappings():
             lines = Path("/proc/self/maps").read_text().splitlines()
@@ -315,6 +343,7 @@ FEATURES = (
     *("protected_part", "unlinked_mapping", "shared_mappings"),
     *("descriptors", "epoll", "semaphores"),
     *("partly_mapped_file", "mapping_locks", "spliced_pipe", "memory_policy"),
+    *("stack_limit", "unexecutable_child"),
 )
 
 

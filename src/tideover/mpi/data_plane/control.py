@@ -5,7 +5,7 @@ supervisor changes the arena.
 """
 
 from errno import ECONNRESET, EINTR, EMFILE
-from fcntl import F_DUPFD_CLOEXEC, F_SETSIG
+from fcntl import F_DUPFD_CLOEXEC
 from mmap import MADV_DONTDUMP, MADV_DONTFORK, MAP_SHARED, PROT_READ, PROT_WRITE
 from os import EFD_CLOEXEC, EFD_NONBLOCK
 from resource import RLIMIT_NOFILE
@@ -119,7 +119,7 @@ def _move_descriptor(plane: Plane, descriptor: int) -> int:
 
     Call after `_raise_soft_limit`. If the program has lowered the hard limit, any number will do.
     """
-    if libc.fcntl(descriptor, F_SETSIG, RUNTIME_DESCRIPTION_MARK) < 0:  # No number was free.
+    if libc.set_descriptor_signal(descriptor, RUNTIME_DESCRIPTION_MARK) < 0:  # No number was free.
         libc.abort_with_error(plane.failure_message, EMFILE)
     first_number = plane.first_descriptor
     while first_number > descriptor:

@@ -1,0 +1,39 @@
+# A second seccomp filter for processes with threads
+
+## Problem
+
+The kernel discards an ignored signal when it is sent, unless the receiver is traced. For a tracee it queues the signal and wakes one thread. Any sibling that leaves a ptrace stop or changes its mask can dequeue it first.
+The woken thread then returns `EINTR` or a short count without a stop (RANK-108, KB-11). The former remedy, exit stops for a second after a signal from outside, missed the first signal and each SIGCHLD.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Interrupt the parent's threads before the tracer reaps a child | Free, but covers neither timers nor signals from outside. Not built. |
+| Block ignored signals in all threads | Needs virtual masks in `sigprocmask`, `ppoll` and signal frames, and misses dropped signals that have a handler. Not built. |
+| `PTRACE_SYSCALL` for each thread of such a process | Two stops in each `futex`, `sched_yield` and socket poll of OpenMP and the engine. Not built. |
+| A second filter for the calls that can end early | Chosen. |
+
+The tracer installs the filter before a process's first thread, and in a restored process that has threads. Its `SECCOMP_RET_DATA` takes precedence, which tells the tracer that a process has it.
+It reports reads, writes, blocking socket calls, `epoll_wait` with a timeout, `semop` and long `getrandom` calls. The engine's calls pass, by `MSG_DONTWAIT` or by their instruction's address.
+
+A wrong first plan continued every short transfer at its exit stop. That would consume a socket's error, or read beyond a message with descriptors. A transfer is now continued only if the process has had a signal or
+the thread an interrupt during the call. A wake-up outlasts a seccomp stop, so a thread that may have one first returns to user mode and enters the call again.
+
+## Cost
+
+Measured with `python -m tests.tracing.measure_costs`, three runs on a machine with a load of 100 on 32 cores, in microseconds:
+
+| | Native | One thread | After a thread's creation |
+|---|---|---|---|
+| `write` of a byte to a memory file (one stop) | 0.4 to 0.6 | 0.5 to 0.8 | 39, 60, 124 |
+| `write` and `read` of a pipe (three stops) | 0.6 to 0.9 | 0.7 to 1.1 | 129, 140, 153 |
+| `getppid`, like all other calls | 0.13 to 0.18 | 0.13 to 0.17 | 0.13 to 0.16 |
+
+A filter cannot be removed, so a process keeps it after its threads have ended, and its children inherit it, until the next restore. The thread that serves one-sided windows counts too.
+
+## What remains
+
+- A sibling can also dequeue a signal that has a handler, as POSIX permits. Stops make that more likely than without a tracer.
+- The kernel restarts a relative sleep whose signal a sibling has taken, exactly. If no stop follows, captures wait for the end of that sleep.
+- `sendmmsg` has no remainder.

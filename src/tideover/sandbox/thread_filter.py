@@ -1,0 +1,45 @@
+"""The second seccomp filter of a process with threads, for `tracing.interruptible_calls`."""
+
+import socket
+
+from tideover.sandbox import seccomp
+from tideover.sandbox.allowlist import THREAD_CLONE_CASE
+from tideover.sandbox.seccomp import ALLOW, RUNTIME_CODE_CASE, TRACE, Case, Comparison, Rule
+from tideover.support.libc import PAGE_SIZE, Call
+from tideover.tracing.interruptible_calls import THREAD_FILTER_DATA, ThreadFilter
+from tideover.tracing.transfers import FLAG_INDICES, READ_CALLS, WRITE_CALLS
+
+_OBSERVE = TRACE + THREAD_FILTER_DATA
+_MAX_ATOMIC_RANDOM_BYTES = 256  # getrandom(2)
+_OTHER_CALLS = (
+    *(Call.ACCEPT, Call.ACCEPT4, Call.CONNECT),
+    *(Call.COPY_FILE_RANGE, Call.SENDFILE, Call.SEMOP),
+)
+
+
+def create_thread_filter() -> ThreadFilter:
+    """It reports each call for which `transfers` has a remainder, or `waits` lists EINTR."""
+    rules: dict[int, Rule] = {
+        **dict.fromkeys((*READ_CALLS, *WRITE_CALLS), Rule(_OBSERVE, (RUNTIME_CODE_CASE,))),
+        **dict.fromkeys(_OTHER_CALLS, Rule(_OBSERVE)),
+        **{
+            call: Rule(_OBSERVE, (Case(index, Comparison.HAS_ANY_BIT, socket.MSG_DONTWAIT, ALLOW),))
+            for call, index in FLAG_INDICES.items()
+        },
+        **dict.fromkeys(
+            (Call.EPOLL_WAIT, Call.EPOLL_PWAIT),
+            Rule(_OBSERVE, (Case(3, Comparison.EQUAL, 0, ALLOW),)),
+        ),
+        Call.GETRANDOM: Rule(
+            ALLOW, (Case(1, Comparison.AT_LEAST, _MAX_ATOMIC_RANDOM_BYTES + 1, _OBSERVE),)
+        ),
+        # The data tells the tracer that the process has this filter.
+        Call.CLONE: Rule(ALLOW, (THREAD_CLONE_CASE._replace(action=_OBSERVE),)),
+    }
+    program = seccomp.compile_filter(rules, Rule(ALLOW), ALLOW)
+    header_bytes = len(seccomp.encode_header(program, 0))
+    assert header_bytes + len(program) <= PAGE_SIZE
+    return ThreadFilter(
+        seccomp.INSTALL_CALL[2],
+        lambda address: seccomp.encode_header(program, address + header_bytes) + program,
+    )
