@@ -22,6 +22,7 @@ from tideover.agent.cache.peer_sender import send_pieces
 from tideover.agent.cache.spill import prepare_capture, spill_bundle
 from tideover.agent.cache.transfers import Transfers
 from tideover.agent.context import NodeContext
+from tideover.agent.files.chunk_repair import find_local_copy
 from tideover.agent.files.publications import FilePublications
 from tideover.agent.growth import GrowthMeter, read_rank_bytes
 from tideover.agent.local_faults import DISK_ERRNOS
@@ -322,6 +323,9 @@ class Agent:
                 await self._ranks.accept_rank_connection(connection, request)
             case requests.FileRequest():
                 await self._ranks.accept_file_connection(connection, request)
+            case requests.ChunkRequest():
+                data = await find_local_copy(self._context, request.digest)
+                await self._context.network.reply(connection, data)
             case requests.RankPairsRequest():
                 await self._context.network.reply(connection, self._ranks.list_pairs(request.group))
             case requests.ShadowRequest():

@@ -7,15 +7,17 @@ import random
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
-from typing import Any, TypeVar
+from typing import Any, Protocol, TypeVar
 
 from tideover.agent.cache.bundles import BundleCache
 from tideover.agent.files.settings import create_server_settings
 from tideover.agent.settings import NodeSettings
 from tideover.connections.network import Network
 from tideover.errors import ProgramError, StoreError
+from tideover.filesystem.agent_messages import ChunkFound
 from tideover.filesystem.settings import FileServerSettings
 from tideover.protocol import events, history
+from tideover.protocol.messages import Route
 from tideover.store.base import RejectedRequestError, Store
 from tideover.store.keys import InvalidKeyError, KeyTooLongError
 from tideover.store.throttle import TokenBucket
@@ -25,6 +27,16 @@ from tideover.support.ticks import Ticker
 Result = TypeVar("Result")
 
 STORE_PROBLEM_INTERVAL_SECONDS = 60.0
+
+
+class RunningFileServer(Protocol):
+    """What the repair of a chunk needs of a `FileService`."""
+
+    async def find_chunk(self, digest: bytes) -> ChunkFound: ...
+
+    def list_routes(self) -> list[Route]: ...
+
+    def report_crash(self, message: str) -> None: ...
 
 
 @dataclass
@@ -56,6 +68,7 @@ class NodeContext:
     wait_for_lines: Callable[[], Awaitable[None]]
     outbound: TokenBucket
     inbound: TokenBucket
+    file_servers: set[RunningFileServer] = field(default_factory=set, init=False)
     received_bytes: int = field(default=0, init=False)
     store_failure_counts: dict[object, int] = field(default_factory=dict, init=False)
     store_rejection: str = field(default="", init=False)

@@ -78,6 +78,12 @@ class FileRequest(Request, frozen=True):
     target_instance_id: str
 
 
+class ChunkRequest(Request, frozen=True):
+    """Answered by the node's copy of a chunk that is damaged in the store, or by None."""
+
+    digest: bytes
+
+
 class RankPairsRequest(Request, frozen=True):
     """Answered by each rank of the node's instances of `group` with each of its peers."""
 
@@ -114,6 +120,7 @@ AnyRequest = (
     | LogBatchRequest
     | RankRequest
     | FileRequest
+    | ChunkRequest
     | RankPairsRequest
     | ShadowRequest
     | PiecesRequest

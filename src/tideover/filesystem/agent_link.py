@@ -178,6 +178,9 @@ class AgentLink:
                     self._send(messages.Loaded())
                 case messages.AddLogConnection():
                     self._server.add_log_connection(self._take_descriptor())
+                case messages.FindChunk(digest):
+                    is_referenced = self._pool.is_referenced(digest)
+                    self._send(messages.ChunkFound(self._pool.find_copy(digest), is_referenced))
                 case messages.TakeSnapshot():
                     self._take_snapshot(message)
                 case messages.WritePiece():

@@ -54,6 +54,7 @@ class AgentState:
         self._is_stop_requested = self._is_draining = self._has_user_drain = False
         self._error: JobFailure | None = None
         self._fault: NodeFault | None = None
+        self._unusable_ids: tuple[str, ...] = ()
         self._interrupted_step = 0
         self._lost_work = LostWork()
         # By instance and checkpoint, the last sampled call count before the capture.
@@ -76,6 +77,8 @@ class AgentState:
                 self._interrupted_step = max(self._interrupted_step, instance.interrupted_step)
             case events.EvidenceSaved():
                 self.evidence_ids.discard(event.instance_id)
+            case events.CommitsUnusable():
+                self._unusable_ids = tuple(sorted({*self._unusable_ids, *event.checkpoint_ids}))
             case events.NodeFaulted():
                 self._fault = self._fault or event.fault
             case events.BundleEvent():
@@ -166,7 +169,8 @@ class AgentState:
             stored=tuple(sorted(self.cache.stored)),
             corrupt_in_store=tuple(sorted(self.cache.corrupt_in_store)),
             published=tuple(sorted(self.cache.published)),
-            unusable_ids=tuple(item.unusable_id for item in instances if item.unusable_id),
+            unusable_ids=self._unusable_ids
+            + tuple(item.unusable_id for item in instances if item.unusable_id),
             notice_seconds=self._notice_seconds,
             is_stop_requested=self._is_stop_requested,
             error=self._error,

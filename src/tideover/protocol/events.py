@@ -62,6 +62,12 @@ class NoticeWithdrawn(Event, frozen=True):
     """The reclaim was cancelled."""
 
 
+class CommitsUnusable(Event, frozen=True):
+    """These checkpoints may have a file with a chunk of which no valid copy is left."""
+
+    checkpoint_ids: tuple[str, ...]
+
+
 class StopRequested(Event, frozen=True):
     """The user asked to save and stop the job."""
 

@@ -10,14 +10,16 @@ import os
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from tideover.agent.cache.bundles import Bundle
 from tideover.agent.context import NodeContext
+from tideover.agent.files.chunk_repair import abandon_chunk, repair_chunk
 from tideover.agent.files.pacing import consume_in_background
 from tideover.agent.files.store_requests import PollDelay
 from tideover.checkpoint.piece import PieceLabel
 from tideover.errors import CorruptDataError
+from tideover.filesystem.content.chunks import DamagedChunkError
 from tideover.filesystem.content.piece import read_piece
 from tideover.filesystem.content.stored_records import get_record_prefix
 from tideover.filesystem.publication.manifests import (
@@ -39,10 +41,26 @@ from tideover.protocol.identifiers import Ballot, parse_epoch
 from tideover.protocol.messages import LogPosition
 from tideover.store.commit_log import CommitLog
 from tideover.store.throttle import TokenBucket
+from tideover.support.tasks import run_in_thread
 
 # A running job's manifests are decoded for at most this share of the time.
 MAX_CPU_SHARE = 0.05
 MAX_LISTED_COUNT = 10
+
+
+class _TreeDamageError(Exception):
+    """A chunk of a file of `tree` is damaged, or with None a chunk of the tables."""
+
+    def __init__(self, error: DamagedChunkError, tree: OutputTree | None) -> None:
+        self.error, self.tree = error, tree
+
+
+@contextlib.contextmanager
+def _attribute_damage(tree: OutputTree | None) -> Iterator[None]:
+    try:
+        yield
+    except DamagedChunkError as error:
+        raise _TreeDamageError(error, tree) from error
 
 
 class FilePublications:
@@ -85,12 +103,37 @@ class FilePublications:
             self._final_bucket = TokenBucket(None)
         if not await self._upload_piece(bundle, f"{directory}/{checkpoint_id}"):
             return
-        with contextlib.suppress(SupersededError):
-            if is_final:
-                await self._publish_final(f"{directory}/{checkpoint_id}", checkpoint_id, group)
-            elif group == 0:
-                await self._publish_running(checkpoint_id, ballot)
-        context.submit(events.PublishDone(bundle.key))
+        repaired_digests: set[bytes] = set()
+        while True:
+            try:
+                with contextlib.suppress(SupersededError):
+                    if is_final:
+                        prefix = f"{directory}/{checkpoint_id}"
+                        await self._publish_final(prefix, checkpoint_id, group)
+                    elif group == 0:
+                        await self._publish_running(checkpoint_id, ballot)
+            except _TreeDamageError as damage:
+                if damage.error.digest in repaired_digests:
+                    raise damage.error from None  # The store damages what it is given.
+                if await self._repair(damage):
+                    repaired_digests.add(damage.error.digest)
+                    continue
+                if is_final:  # Once no holder is left, the output is captured again.
+                    context.submit(events.BundleCorrupt(bundle.key))
+                    return
+            context.submit(events.PublishDone(bundle.key))
+            return
+
+    async def _repair(self, damage: _TreeDamageError) -> bool:
+        """Return False if the chunk is lost. The next commit stores a lost table again."""
+        error, tree = damage.error, damage.tree
+        if await repair_chunk(self._context, error, tree):
+            return True
+        if tree is not None:
+            if not await run_in_thread(tree.has_written_chunk, error.digest):
+                raise error  # No rollback computes an input's chunk again.
+            await abandon_chunk(self._context, error)
+        return False
 
     async def _upload_piece(self, bundle: Bundle, prefix: str) -> bool:
         """Unpin the bundle. Return False if it is corrupt, which the protocol then knows."""
@@ -135,9 +178,10 @@ class FilePublications:
             )
             context.record(history.Problem(message=message))
         publisher = FinalPublisher(context.store, context.job_id, tree, output_id, is_current)
-        await context.call_store(publisher.publish, group, self._settings.group_count)
         arguments = (context.store, self._settings, tree, group, output_id, is_current)
-        errors = await context.call_store(publish_temporary_files, *arguments)
+        with _attribute_damage(tree):
+            await context.call_store(publisher.publish, group, self._settings.group_count)
+            errors = await context.call_store(publish_temporary_files, *arguments)
         for message in errors[:MAX_LISTED_COUNT]:
             context.record(history.Problem(message=message))
 
@@ -185,7 +229,8 @@ class FilePublications:
         tree = self._read_tree(f"{self._running_prefix}/{checkpoint_id}")
         try:
             if tree is not None:
-                self._running_publisher.publish(tree, guard)
+                with _attribute_damage(tree):
+                    self._running_publisher.publish(tree, guard)
         finally:
             cpu_seconds = time.thread_time() - start_seconds
             self._next_running_time = time.monotonic() + cpu_seconds / MAX_CPU_SHARE
@@ -197,7 +242,8 @@ class FilePublications:
         store = self._context.store
         if (manifests := read_manifests(store, prefix, self._settings.group_count)) is None:
             return None
-        tree = OutputTree(store, self._settings, manifests, self._segments, self._pace)
+        with _attribute_damage(None):
+            tree = OutputTree(store, self._settings, manifests, self._segments, self._pace)
         self._segments = tree.segments
         return tree
 

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 import msgspec
 
@@ -10,6 +10,7 @@ from tideover.agent.context import NodeContext
 from tideover.agent.files.store_requests import StoreRequests
 from tideover.errors import TideoverError
 from tideover.filesystem import agent_messages as messages
+from tideover.filesystem.content.chunks import DamagedChunkError
 from tideover.filesystem.content.disk_cache import CacheFile
 from tideover.support.async_channel import AsyncChannel
 from tideover.support.channel import create_socket_pair
@@ -20,6 +21,7 @@ Result = (
     | messages.SnapshotTaken
     | messages.SnapshotRefused
     | messages.PieceWritten
+    | messages.ChunkFound
 )
 
 _decoder: msgspec.msgpack.Decoder[messages.ToAgent] = msgspec.msgpack.Decoder(messages.ToAgent)
@@ -27,6 +29,8 @@ _decoder: msgspec.msgpack.Decoder[messages.ToAgent] = msgspec.msgpack.Decoder(me
 
 class ServerLink:
     """Answers the server's calls, and passes its other messages to `handle_event`.
+
+    `replace_chunk` returns the chunk that a fetch found damaged, or None to send no reply.
 
     Attributes:
         server_descriptor: The other end, which the creator must close.
@@ -38,8 +42,10 @@ class ServerLink:
         context: NodeContext,
         requests: StoreRequests,
         handle_event: Callable[[messages.ToAgent], None],
+        replace_chunk: Callable[[DamagedChunkError], Awaitable[bytes | None]],
     ) -> None:
         self._context = context
+        self._replace_chunk = replace_chunk
         self.requests = requests
         self._handle_event = handle_event
         self._results: deque[asyncio.Future[Result | None]] = deque()
@@ -97,8 +103,17 @@ class ServerLink:
 
     async def _answer(self, call: messages.Call, file: CacheFile | None) -> None:
         try:
-            data = await self.requests.execute(call.request, file)
+            data = await self._execute(call.request, file)
         except TideoverError as error:
             self._handle_event(messages.Failed(str(error)))
         else:
-            self.send(messages.Reply(call.call_id, data))
+            if data is not None:
+                self.send(messages.Reply(call.call_id, data))
+
+    async def _execute(self, request: messages.StoreRequest, file: CacheFile | None) -> bytes | None:
+        try:
+            return await self.requests.execute(request, file)
+        except DamagedChunkError as error:
+            if not isinstance(request, messages.FetchChunk):
+                raise
+            return await self._replace_chunk(error)

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from tideover.agent.cache.buffers import Buffer, CacheError
 from tideover.agent.context import NodeContext
+from tideover.agent.files.chunk_repair import abandon_chunk, repair_chunk
 from tideover.agent.files.evidence import upload_evidence
 from tideover.agent.files.link_watch import LinkWatch
 from tideover.agent.files.server_link import Result, ServerLink
@@ -20,6 +21,7 @@ from tideover.checkpoint.piece import PieceLabel
 from tideover.connections.requests import FileRequest
 from tideover.errors import CorruptDataError
 from tideover.filesystem import agent_messages as messages
+from tideover.filesystem.content.chunks import DamagedChunkError
 from tideover.filesystem.content.piece import read_piece
 from tideover.filesystem.references import FileReference
 from tideover.filesystem.settings import FileServerSettings
@@ -75,7 +77,8 @@ class FileService:
             self._link.abandon()
             self._link = None
         self.close()
-        self._link = link = ServerLink(self._context, self._requests, self._handle_event)
+        self._link = link = ServerLink(self._context, self._requests, self._handle_event, self._replace_chunk)
+        self._context.file_servers.add(self)
         self._load_result = None
         return self._settings, link.server_descriptor
 
@@ -247,14 +250,42 @@ class FileService:
         finally:
             self._context.cache.pool.release(buffer)
 
+    async def find_chunk(self, digest: bytes) -> messages.ChunkFound:
+        """Return what the server has of a chunk. One that is loading has nothing."""
+        is_loaded = self._load_result is not None and self._load_result.done()
+        if is_loaded and self._link is not None:
+            result = await self._link.call(messages.FindChunk(digest))
+            if isinstance(result, messages.ChunkFound):
+                return result
+        return messages.ChunkFound(None, is_referenced=False)
+
+    def list_routes(self) -> list[Route]:
+        return [route for route in self._plan.routes if route is not None]
+
+    def report_crash(self, message: str) -> None:
+        """End the instance, so that the job rolls back."""
+        self._fail(Failure("crash", message))
+
     def close(self) -> None:
         """End the server, if there is one."""
+        self._context.file_servers.discard(self)
         if self._link is not None:
             self._link.close()
         self._link = self._generation = self._end_shadow = None
         self._is_held = self._is_stopping = False
         self._waited_at.clear()
         self._close_connections(range(self._settings.group_count))
+
+    async def _replace_chunk(self, error: DamagedChunkError) -> bytes | None:
+        """A shadow writes nothing to the store, and no rollback computes an input's chunk again."""
+        if self._end_shadow is not None:
+            raise error
+        if data := await repair_chunk(self._context, error):
+            return data
+        if not (await self.find_chunk(error.digest)).is_referenced:
+            raise error
+        await abandon_chunk(self._context, error)
+        return None
 
     def _create_label(self, checkpoint_id: str) -> PieceLabel:
         index = self._context.settings.parameters.group_size

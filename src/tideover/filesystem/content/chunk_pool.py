@@ -122,19 +122,26 @@ class ChunkPool:
 
     def read_local(self, digest: bytes, offset: int, size: int) -> bytes | None:
         """Return a range of a chunk, or None if it must be fetched."""
-        chunk = self._pending.get(digest)
-        holder = (
-            chunk.holder if chunk else self._disk.find(digest) or self._memory_cache.get(digest)
-        )
+        holder = self._find_holder(digest)
         if not isinstance(holder, Location):
             return holder and holder[offset : offset + size]
         try:
             return holder.read(offset, size)
         except CorruptDataError:
-            if chunk:
+            if digest in self._pending:
                 raise  # It ends the server, and the job rolls back.
             self._disk.remove(digest)
             return None
+
+    def is_referenced(self, digest: bytes) -> bool:
+        return digest in self._reference_counts
+
+    def find_copy(self, digest: bytes) -> bytes | None:
+        """Return the whole chunk if this node has it intact, to repair the store's."""
+        holder = self._find_holder(digest)
+        with contextlib.suppress(CorruptDataError):
+            return holder.read_verified(digest) if isinstance(holder, Location) else holder
+        return None
 
     async def fetch(self, digest: bytes) -> bytes:
         """Return a chunk from the store, and cache it. May fail with `waits.REFUSAL_ERRNO`."""
@@ -143,6 +150,11 @@ class ChunkPool:
     async def upload_chunks(self) -> None:
         """Run until cancelled. Raise `CorruptDataError` if the disk has lost a pending chunk."""
         await asyncio.gather(*(self._run_uploader() for _ in range(UPLOAD_COUNT)))
+
+    def _find_holder(self, digest: bytes) -> Location | bytes | None:
+        if chunk := self._pending.get(digest):
+            return chunk.holder
+        return self._disk.find(digest) or self._memory_cache.get(digest)
 
     async def _fetch(self, digest: bytes) -> bytes:
         data = await self._call_agent(FetchChunk(digest))

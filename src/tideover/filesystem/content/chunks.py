@@ -16,6 +16,14 @@ _upload_locks = [threading.Lock() for _ in range(256)]
 _recent_digests = [deque[bytes](maxlen=64) for _ in range(256)]
 
 
+class DamagedChunkError(CorruptDataError):
+    """The store's object of the chunk `digest` is corrupt or missing."""
+
+    def __init__(self, message: str, digest: bytes = b"") -> None:
+        super().__init__(message)
+        self.digest = digest
+
+
 def compute_digest(data: Bytes) -> bytes:
     return xxhash.xxh3_128_digest(data)
 
@@ -53,11 +61,14 @@ def upload_chunk(
 
 
 def download_chunk(store: Store, digest: bytes) -> bytes:
-    """Return the verified chunk, or raise `CorruptDataError`."""
+    """Return the verified chunk, or raise `DamagedChunkError`."""
 
     def read_chunk() -> bytes:
         data = store.get(get_chunk_key(digest))
         verify_chunk(digest, data, "the store")
         return data or b""
 
-    return repeat_failed_read(store, read_chunk)
+    try:
+        return repeat_failed_read(store, read_chunk)
+    except CorruptDataError as error:
+        raise DamagedChunkError(str(error), digest) from error

@@ -5,11 +5,16 @@ import tempfile
 import weakref
 from typing import NamedTuple
 
+import xxhash
+
 from tideover.errors import CorruptDataError
 from tideover.filesystem.content.chunks import verify_chunk
 from tideover.filesystem.content.extents import BLOCK_BYTES
 
 MAX_FILE_COUNT = 64
+# A read verifies whole sectors. Their checksums take 8 MiB of memory for a cache of 16 GiB.
+SECTOR_BYTES = 16 << 10
+CHECKSUM_BYTES = 8
 
 
 class CacheFile:
@@ -24,14 +29,27 @@ class CacheFile:
 
 
 class Location(NamedTuple):
-    """A chunk in a file. It stays readable after its eviction."""
+    """A chunk in a file. It stays readable after its eviction. Only `read` needs `checksums`."""
 
     file: CacheFile
     offset: int
     size: int
+    checksums: bytes = b""
 
     def read(self, offset: int, size: int) -> bytes:
-        """Return a range of the chunk, or raise `CorruptDataError`."""
+        """Return a verified range of the chunk, or raise `CorruptDataError`."""
+        first_index, end_index = offset // SECTOR_BYTES, -(-(offset + size) // SECTOR_BYTES)
+        start, end = first_index * SECTOR_BYTES, min(end_index * SECTOR_BYTES, self.size)
+        assert offset + size <= end, f"bytes {offset} to {offset + size} of {self.size}"
+        data = self._read_unverified(start, end - start)
+        expected = self.checksums[first_index * CHECKSUM_BYTES : end_index * CHECKSUM_BYTES]
+        if _compute_checksums(data) != expected:
+            raise CorruptDataError(
+                f"bytes {start} to {end} of a chunk are corrupt on this node's disk"
+            )
+        return data[offset - start : offset - start + size]
+
+    def _read_unverified(self, offset: int, size: int) -> bytes:
         try:
             data = os.pread(self.file.descriptor, size, self.offset + offset)
         except OSError as error:
@@ -42,9 +60,16 @@ class Location(NamedTuple):
 
     def read_verified(self, digest: bytes) -> bytes:
         """Return the whole chunk, or raise `CorruptDataError` unless it has `digest`."""
-        data = self.read(0, self.size)
+        data = self._read_unverified(0, self.size)
         verify_chunk(digest, data, "this node's disk")
         return data
+
+
+def _compute_checksums(data: bytes | memoryview) -> bytes:
+    if len(data) <= SECTOR_BYTES:
+        return xxhash.xxh3_64_digest(data)
+    view, starts = memoryview(data), range(0, len(data), SECTOR_BYTES)
+    return b"".join([xxhash.xxh3_64_digest(view[item : item + SECTOR_BYTES]) for item in starts])
 
 
 class DiskCache:
@@ -93,7 +118,7 @@ class DiskCache:
             return False
         if not has_room:  # Only now: the eviction of an empty file would free nothing.
             self._files.append(file)
-        self._locations[digest] = Location(file, file.size, len(data))
+        self._locations[digest] = Location(file, file.size, len(data), _compute_checksums(data))
         file.digests.add(digest)
         file.size += len(data)
         return True

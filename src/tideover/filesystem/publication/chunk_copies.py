@@ -1,0 +1,132 @@
+"""Finds other copies in the store of a chunk that is damaged there. The functions block.
+
+A copy counts only if it has the chunk's digest, so any source may be outdated or damaged.
+"""
+
+import contextlib
+import uuid
+from collections import defaultdict
+from collections.abc import Iterator
+
+from tideover.checkpoint.piece import PieceLabel
+from tideover.errors import CorruptDataError, ProgramError
+from tideover.filesystem.content.chunks import compute_digest, get_chunk_key
+from tideover.filesystem.content.extents import BLOCK_BYTES, open_block_table
+from tideover.filesystem.content.piece import FilePiece, read_piece
+from tideover.filesystem.content.stored_records import get_record_prefix
+from tideover.filesystem.inputs.registry import INBOX_DIRECTORY_NAME
+from tideover.filesystem.publication.output_tree import OutputTree
+from tideover.filesystem.publication.publishers import get_output_key
+from tideover.filesystem.settings import FileServerSettings
+from tideover.filesystem.tables import TableSet
+from tideover.protocol.records import Commit
+from tideover.store.base import Bytes, Store
+from tideover.store.checkpoints import CheckpointStore
+from tideover.store.commit_log import CommitLog
+from tideover.store.deletions import delete_job_objects
+from tideover.store.keys import InvalidKeyError
+
+
+def select_valid_copy(digest: bytes, data: Bytes | None) -> bytes | None:
+    """Return a copy of `data` if that has `digest`."""
+    return None if data is None or compute_digest(copy := bytes(data)) != digest else copy
+
+
+def find_stored_copy(store: Store, settings: FileServerSettings, digest: bytes) -> bytes | None:
+    """Return the chunk from a stored piece, a published file, the inbox or the quarantine."""
+    copies = _iterate_stored_copies(store, settings, digest)
+    return next(filter(None, (select_valid_copy(digest, data) for data in copies)), None)
+
+
+def read_published_copy(store: Store, tree: OutputTree, digest: bytes) -> bytes | None:
+    """Assemble the chunk from the ranges of `output/` at which `tree` has its bytes."""
+    sources: defaultdict[tuple[int, int], list[tuple[str, int]]] = defaultdict(list)
+    for path, file in tree.files.items():
+        offset = 0
+        for part in file.parts:
+            if part.digest == digest:
+                sources[part.offset, part.size].append((get_output_key(path), offset))
+            offset += part.size
+    data = bytearray(max((start + size for start, size in sources), default=0))
+    # Several files may have a range, and only some of them may be published.
+    for index in range(max(map(len, sources.values()), default=0)):
+        for (start, size), candidates in sources.items():
+            if index < len(candidates) and (content := _read(store, *candidates[index], size)):
+                data[start : start + len(content)] = content
+        if copy := select_valid_copy(digest, data):
+            return copy
+    return None
+
+
+def needs_chunk(store: Store, job_id: str, commit: Commit, digest: bytes) -> bool:
+    """Return whether the store commit has a file with bytes of the chunk, or cannot be read."""
+    try:
+        for piece in _iterate_pieces(store, job_id, commit):
+            tables = TableSet(bytes(piece.chunks[item]) for item in piece.manifest.contents)
+            blocks = open_block_table(tables).values()
+            if any(extent.source == digest for block in blocks for extent in block):
+                return True
+    except CorruptDataError:
+        return True
+    return False
+
+
+def quarantine_chunk(store: Store, job_id: str, digest: bytes) -> None:
+    """Move the object aside, since an upload skips a chunk whose key has the right size."""
+    if store.get_size(key := get_chunk_key(digest)) is not None:
+        store.copy(key, f"{_get_quarantine_prefix(job_id, digest)}/{uuid.uuid4().hex}")
+        delete_job_objects(store, job_id, [key])
+
+
+def _get_quarantine_prefix(job_id: str, digest: bytes) -> str:
+    return f"{get_record_prefix(job_id)}/damaged/{digest.hex()}"
+
+
+def _iterate_stored_copies(
+    store: Store, settings: FileServerSettings, digest: bytes
+) -> Iterator[Bytes | None]:
+    for commit in _iterate_store_commits(CommitLog(store)):
+        with contextlib.suppress(CorruptDataError, ProgramError):
+            manifests, segments = [], {}
+            for piece in _iterate_pieces(store, settings.job_id, commit):
+                yield piece.chunks.get(digest)
+                manifests.append(manifest := piece.manifest)
+                for item in (*manifest.metadata, *manifest.contents):
+                    segments[item] = bytes(piece.chunks[item])
+            tree = OutputTree(store, settings, manifests, segments, lambda _: None)
+            yield read_published_copy(store, tree, digest)
+    for key in store.list_keys(INBOX_DIRECTORY_NAME):
+        for offset in range(0, store.get_size(key) or 0, BLOCK_BYTES):
+            yield _read(store, key, offset, BLOCK_BYTES)
+    # Another node may have replaced the damaged object just before it was moved.
+    yield from map(store.get, store.list_keys(_get_quarantine_prefix(settings.job_id, digest)))
+    yield store.get(get_chunk_key(digest))
+
+
+def _iterate_store_commits(log: CommitLog) -> Iterator[Commit]:
+    if (tail := log.read_tail()) is None:
+        return
+    yield from (commit for commit in (*tail.commits, *tail.revoked) if commit.level == "store")
+    for earlier in tail.earlier:
+        commits = record.commits if (record := log.read(earlier.index)) else ()
+        yield from (item for item in commits if item.checkpoint_id == earlier.checkpoint_id)
+
+
+def _iterate_pieces(store: Store, job_id: str, commit: Commit) -> Iterator[FilePiece]:
+    checkpoints = CheckpointStore(store, job_id)
+    for group in range(len(commit.digests)):
+        entries, key = checkpoints.read_committed_index(commit, group), (commit.checkpoint_id, group)
+        index, buffer = len(entries) - 1, memoryview(bytearray(entries[-1].byte_count))
+        checkpoints.download_piece(key, index, buffer, entries[-1].digest, lambda _: None)
+        yield read_piece(buffer, PieceLabel(job_id, *key, index))
+
+
+def _read(store: Store, key: str, offset: int, size: int) -> bytearray:
+    """Return fewer bytes if the object lacks them."""
+    data = bytearray()
+    with contextlib.suppress(FileNotFoundError, InvalidKeyError):
+        for part in store.get_stream(key, offset):
+            data += part
+            if len(data) >= size:
+                break
+    return data[:size]
