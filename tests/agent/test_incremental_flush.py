@@ -4,6 +4,7 @@ import asyncio
 import math
 import os
 import random
+from pathlib import Path
 from unittest.mock import Mock
 
 import numpy as np
@@ -12,16 +13,20 @@ import pytest
 from tests.agent import caches
 from tests.agent.test_store_transfer import create_context
 from tests.archive.support import create_job
+from tideover.agent.cache.page_store import create_scratch
 from tideover.agent.cache.store_transfer import StoreFetch, Upload
+from tideover.archive.stored_pages import StoredPages
 from tideover.checkpoint.pages import PAGE_BYTES
 from tideover.errors import CorruptDataError, StoreError
+from tideover.paging import hash_pages
 from tideover.protocol.records import Commit, KeepPolicy
 from tideover.protocol.steps import Stage, encode_step
 from tideover.store import pack_plan, pack_reuse
 from tideover.store.checkpoints import CheckpointStore
 from tideover.store.commit_log import CommitLog
-from tideover.store.packs import find_digests
+from tideover.store.packs import PackStore, find_digests
 from tideover.store.throttle import TokenBucket
+from tideover.support.libc import get_address
 
 PACK_PAGES = 16
 CONTEXT_NAMES = ("job_id", "store", "cache", "outbound", "inbound", "save_events", "record")
@@ -366,3 +371,40 @@ def test_digests_with_equal_first_words_are_distinguished():
     rows = table.tolist()
     expected = [rows.index(query) if query in rows else -1 for query in queries.tolist()]
     assert find_digests(table, queries).tolist() == expected
+
+
+@pytest.mark.parametrize("damage", [damage_pages, Path.unlink])
+def test_static_pages_of_a_damaged_pack_are_read_from_another_checkpoint(tmp_path, damage):
+    """KB-6. No flush repairs an earlier checkpoint of --keep, and none follows the last commit."""
+
+    async def run():
+        await job.capture(change_odd_pages(0))
+        for number in range(1, 7):
+            await job.flush(change_odd_pages(number))
+        _, older_id, earlier_id, _, _ = job.list_kept_ids()
+        for checkpoint_id in (older_id, earlier_id):
+            paths = job.list_packs(checkpoint_id)
+            reused = [path for path in paths if not path.name.startswith(f"{checkpoint_id}.")]
+            damage(reused[0 if checkpoint_id == older_id else -1])
+        job.log.append(job.log.read_tail().with_revocation())
+        await job.check_restore(older_id)
+        packs, pages = PackStore(job.store, "id"), {}
+        content = b"".join(job.contents[earlier_id])
+        expected = np.frombuffer(content, np.uint8).reshape(-1, PAGE_BYTES)
+        digests = np.array([np.frombuffer(digest_page(page), np.int64) for page in expected])
+        stored = StoredPages(packs, (earlier_id, 0))
+        for page_range in stored.find_ranges(digests):
+            stored.download_range(
+                page_range,
+                lambda indices, buffer, rows: pages.update(zip(indices, buffer[rows], strict=True)),
+                int,
+            )
+        assert b"".join(pages[index].tobytes() for index in sorted(pages)) == content
+
+    def digest_page(page):
+        buffer = create_scratch(1)
+        buffer[:PAGE_BYTES] = page.tobytes()
+        return hash_pages(get_address(buffer), 1)
+
+    job = FlushedJob(tmp_path, KeepPolicy(5))
+    asyncio.run(run())

@@ -40,7 +40,8 @@ def test_agent_leaves_on_a_notice_during_the_import(job):
     assert CommitLog(job.store).read(1) is None
 
 
-def test_corrupt_chunk_of_the_source_is_never_imported(job):
+@pytest.mark.parametrize("has_other_copy", [False, True])
+def test_corrupt_chunk_of_the_source_is_never_imported(job, has_other_copy):
     step = """
     if step == 0:
         (output_directory / "field").write_bytes(np.random.default_rng(0).bytes(3 << 20))
@@ -59,8 +60,18 @@ def test_corrupt_chunk_of_the_source_is_never_imported(job):
     assert launcher.wait() == 0
     for path in list_chunks():
         path.write_bytes(bytes(path.stat().st_size))
+    field = (job.store_path / "source/output/field").read_bytes()
+    for path in () if has_other_copy else job.store_path.glob("source/**/*"):
+        if (path.name == "field" or path.suffix == ".piece") and any(
+            field[offset : offset + 64] in path.read_bytes() for offset in (0, 1 << 20, 2 << 20)
+        ):
+            path.write_bytes(bytes(path.stat().st_size))
 
     launcher = job.start_model(*LAYOUT, "--restart-from", "source", "--state-only")
+    if has_other_copy:
+        assert launcher.wait() == 0, launcher.stderr
+        assert (job.store_path / "job/output/field").read_bytes() == field
+        return
     assert launcher.wait() == 1
     assert "corrupt" in launcher.stderr
     assert CommitLog(job.store).read(1) is None

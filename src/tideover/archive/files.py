@@ -11,11 +11,17 @@ import msgspec
 from tideover.archive.reader import CheckpointReader
 from tideover.archive.run_directory import RunDirectory
 from tideover.checkpoint.piece import PieceLabel
-from tideover.filesystem.content.chunks import download_chunk, get_chunk_key, verify_chunk
+from tideover.filesystem.content.chunks import (
+    DamagedChunkError,
+    download_chunk,
+    get_chunk_key,
+    verify_chunk,
+)
 from tideover.filesystem.content.piece import GroupManifest, read_piece
 from tideover.filesystem.inputs.records import InputDirectory
 from tideover.filesystem.inputs.registry import InputRegistry
 from tideover.filesystem.manifest import PublishedFile, open_inode_table
+from tideover.filesystem.publication.chunk_copies import find_stored_copy
 from tideover.filesystem.publication.manifests import map_in_threads
 from tideover.filesystem.publication.output_tree import FileContents, OutputTree
 from tideover.filesystem.records import Inode, Name, is_private
@@ -83,8 +89,13 @@ class CheckpointFiles:
         return OutputTree(self.store, self.settings, self.manifests, self._chunks, _ignore)
 
     def read_chunk(self, digest: bytes) -> bytes:
-        """Return a verified chunk."""
-        return self._chunks.get(digest) or download_chunk(self.store, digest)
+        """Return a verified chunk, from any copy that the store has."""
+        try:
+            return self._chunks.get(digest) or download_chunk(self.store, digest)
+        except DamagedChunkError:
+            if data := find_stored_copy(self.store, self.settings, digest):
+                return data
+            raise
 
     def list_files(self) -> list[PublishedFile]:
         """Return what the job has created or changed in its shared directories."""

@@ -1,6 +1,7 @@
 """Downloads pages from the packs of a stored bundle, and verifies each of them."""
 
 import contextlib
+import functools
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
@@ -13,7 +14,7 @@ from tideover.paging import hash_pages
 from tideover.protocol.identifiers import BundleKey
 from tideover.store.pack_blocks import BLOCK_PAGES, decompress_block, list_block_slices
 from tideover.store.pack_plan import group_indices
-from tideover.store.packs import Digests, Indices, Pack, PackStore, locate_pages
+from tideover.store.packs import Digests, Indices, Pack, PackStore, find_digests, locate_pages
 from tideover.store.verified_reads import repeat_failed_read
 
 # A new request costs less than reading through a longer gap.
@@ -33,11 +34,21 @@ class PageRange(NamedTuple):
     digest_indices: Indices
 
 
-class StoredPages:
-    """The pages of one bundle. Methods block, and raise `StoreError` or `CorruptDataError`."""
+def _hash_rows(pages: Pages, rows: Indices) -> Digests:
+    return np.frombuffer(hash_pages(pages.ctypes.data, len(pages)), np.int64).reshape(-1, 2)[rows]
 
-    def __init__(self, store: PackStore, key: BundleKey) -> None:
-        self._store, self._key = store, key
+
+class StoredPages:
+    """The pages of one bundle. Methods block, and raise `StoreError` or `CorruptDataError`.
+
+    If `may_substitute` returns True, an equal page of another checkpoint replaces a damaged one.
+    """
+
+    def __init__(
+        self, store: PackStore, key: BundleKey, may_substitute: Callable[[], bool] = lambda: True
+    ) -> None:
+        self._store, self._key, self._may_substitute = store, key, may_substitute
+        self._read_other_packs = functools.cache(lambda: store.read_other_packs(key))
         self._packs: list[Pack] = []
 
     def find_ranges(self, digests: Digests) -> list[PageRange]:
@@ -52,7 +63,12 @@ class StoredPages:
             self._packs = self._store.read_packs(self._key, self._store.list_names(self._key))
             return self._select_ranges(self._packs, digests)
 
-        return repeat_failed_read(self._store.store, read_tables)
+        try:
+            return repeat_failed_read(self._store.store, read_tables)
+        except CorruptDataError:
+            if not self._may_substitute():
+                raise
+            return self._select_ranges(self._packs + self._read_other_packs(), digests)
 
     def download_range(
         self, page_range: PageRange, accept_pages: AcceptPages, pace: Callable[[int], None]
@@ -68,8 +84,7 @@ class StoredPages:
             for pages in self._read_blocks(pack, range(first_index, last_index + 1), pace):
                 selected = slice(accepted_count, np.searchsorted(page_indices, start + len(pages)))
                 rows = page_indices[selected] - start
-                digests = np.frombuffer(hash_pages(pages.ctypes.data, len(pages)), np.int64)
-                actual = digests.reshape(-1, 2)[rows]
+                actual = _hash_rows(pages, rows)
                 if (is_wrong := (actual != pack.digests[start + rows]).any(axis=1)).any():
                     index = is_wrong.argmax()
                     raise CorruptDataError(
@@ -79,7 +94,38 @@ class StoredPages:
                 accept_pages(digest_indices[selected], pages, rows)
                 start, accepted_count = start + len(pages), accepted_count + len(rows)
 
-        repeat_failed_read(self._store.store, download_rest)
+        try:
+            repeat_failed_read(self._store.store, download_rest)
+        except CorruptDataError:
+            if not self._may_substitute():
+                raise
+            digests, indices = (
+                pack.digests[page_indices],
+                np.arange(accepted_count, len(page_indices)),
+            )
+            for source in (pack, *self._packs, *self._read_other_packs()):
+                source_indices = find_digests(source.digests, digests[indices])
+                found = PageRange(source, source_indices, digest_indices[indices])
+                indices = indices[~self._download_intact_pages(found, accept_pages, pace)]
+                if not len(indices):
+                    return
+            raise
+
+    def _download_intact_pages(
+        self, page_range: PageRange, accept_pages: AcceptPages, pace: Callable[[int], None]
+    ) -> NDArray[np.bool_]:
+        """Return which pages were accepted. A page index of -1 means that the pack lacks it."""
+        pack, page_indices, digest_indices = page_range
+        block_indices, is_accepted = page_indices // BLOCK_PAGES, np.zeros(len(page_indices), bool)
+        for index in np.unique(block_indices[block_indices >= 0]).tolist():
+            with contextlib.suppress(CorruptDataError):
+                (pages,) = self._read_blocks(pack, range(index, index + 1), pace)
+                selected = np.flatnonzero(block_indices == index)
+                actual = _hash_rows(pages, page_indices[selected] % BLOCK_PAGES)
+                selected = selected[(actual == pack.digests[page_indices[selected]]).all(axis=1)]
+                accept_pages(digest_indices[selected], pages, page_indices[selected] % BLOCK_PAGES)
+                is_accepted[selected] = True
+        return is_accepted
 
     def _select_ranges(self, packs: list[Pack], digests: Digests) -> list[PageRange]:
         pack_indices, page_indices = locate_pages(packs, digests)

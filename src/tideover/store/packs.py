@@ -105,6 +105,12 @@ class PackStore:
         with ThreadPoolExecutor(TABLE_READER_COUNT, "pack-table") as executor:
             return [pack for pack in executor.map(read_pack, names) if pack is not None]
 
+    def read_other_packs(self, key: BundleKey) -> list[Pack]:
+        """Read the tables of the packs of the same group in all other checkpoints."""
+        ids = self.store.list_directories(self._prefix)
+        keys = [(item, key[1]) for item in ids if item != key[0]]
+        return [pack for item in keys for pack in self.read_packs(item, self.list_names(item))]
+
     def sync_packs(self, packs: Iterable[Pack]) -> None:
         """Make packs durable whose writer may have died before it synced their names."""
         if keys := list(map(self.get_object_key, packs)):

@@ -127,7 +127,7 @@ class StoreFetch:
         """Download only what the node lacks, which an earlier attempt may have reduced."""
         context, store = self._context, self._context.cache.page_store
         packs = PackStore(context.store, context.job_id, self._wait_for_retry)
-        stored = StoredPages(packs, self._key)
+        stored = StoredPages(packs, self._key, self._is_last_store_commit)
         selections = await run_in_thread(self.pages.select_missing)
         ids = await run_in_thread(_gather_ids, self.pages, selections)
         digests = await run_in_thread(store.index.get_digests, ids)
@@ -141,6 +141,12 @@ class StoreFetch:
             await run_in_thread(stored.download_range, page_range, accept_pages, self._pace)
 
         await _run_streams(download_range, await run_in_thread(stored.find_ranges, digests))
+
+    def _is_last_store_commit(self) -> bool:
+        """A damaged commit is revoked if the job can fall back, which discards the damage."""
+        commits = tail.commits if (tail := CommitLog(self._context.store).read_tail()) else ()
+        stored_ids = [item.checkpoint_id for item in commits if item.level == "store"]
+        return stored_ids == [self._key[0]]
 
     def _wait_for_retry(self, error: StoreError) -> None:
         if self._is_cancelled or not self._has_progress:
@@ -291,7 +297,7 @@ class Upload:
 
         indices = np.sort(find_digests(pack.digests, digests))
         try:
-            stored = StoredPages(self._packs, pack.key)
+            stored = StoredPages(self._packs, pack.key, may_substitute=lambda: False)
             stored.download_range(PageRange(pack, indices, indices), lambda *_: None, pace)
         except CorruptDataError as error:
             return error

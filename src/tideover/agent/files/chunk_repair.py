@@ -81,7 +81,8 @@ async def abandon_chunk(context: NodeContext, error: DamagedChunkError) -> None:
             break
         arguments = (store, context.job_id, commit, error.digest)
         is_unusable[commit.checkpoint_id, commit.level] = (
-            commit.level == "memory" or await context.call_store(chunk_copies.needs_chunk, *arguments)
+            commit.level == "memory"
+            or await context.call_store(chunk_copies.needs_chunk, *arguments)
         )
     results = {checkpoint_id: value for (checkpoint_id, _), value in is_unusable.items()}
     message = f"{error}, and no other copy is left; the job computes it again"

@@ -22,6 +22,7 @@ from tideover.errors import CorruptDataError
 from tideover.filesystem.content.chunks import DamagedChunkError
 from tideover.filesystem.content.piece import read_piece
 from tideover.filesystem.content.stored_records import get_record_prefix
+from tideover.filesystem.publication.chunk_copies import has_written_chunk
 from tideover.filesystem.publication.manifests import (
     CombinedManifests,
     put_combined_manifests,
@@ -130,8 +131,11 @@ class FilePublications:
         if await repair_chunk(self._context, error, tree):
             return True
         if tree is not None:
-            if not await run_in_thread(tree.has_written_chunk, error.digest):
+            uses = (has_written_chunk(item, tree.segments, error.digest) for item in tree.manifests)
+            if not await run_in_thread(any, uses):
                 raise error  # No rollback computes an input's chunk again.
+            # A later publication must not return to the manifests of a revoked commit.
+            await self._context.call_store(self._context.store.delete_prefix, self._running_prefix)
             await abandon_chunk(self._context, error)
         return False
 

@@ -110,7 +110,9 @@ class ServerLink:
             if data is not None:
                 self.send(messages.Reply(call.call_id, data))
 
-    async def _execute(self, request: messages.StoreRequest, file: CacheFile | None) -> bytes | None:
+    async def _execute(
+        self, request: messages.StoreRequest, file: CacheFile | None
+    ) -> bytes | None:
         try:
             return await self.requests.execute(request, file)
         except DamagedChunkError as error:

@@ -77,7 +77,9 @@ class FileService:
             self._link.abandon()
             self._link = None
         self.close()
-        self._link = link = ServerLink(self._context, self._requests, self._handle_event, self._replace_chunk)
+        self._link = link = ServerLink(
+            self._context, self._requests, self._handle_event, self._replace_chunk
+        )
         self._context.file_servers.add(self)
         self._load_result = None
         return self._settings, link.server_descriptor

@@ -6,13 +6,13 @@ A copy counts only if it has the chunk's digest, so any source may be outdated o
 import contextlib
 import uuid
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 from tideover.checkpoint.piece import PieceLabel
 from tideover.errors import CorruptDataError, ProgramError
 from tideover.filesystem.content.chunks import compute_digest, get_chunk_key
 from tideover.filesystem.content.extents import BLOCK_BYTES, open_block_table
-from tideover.filesystem.content.piece import FilePiece, read_piece
+from tideover.filesystem.content.piece import FilePiece, GroupManifest, read_piece
 from tideover.filesystem.content.stored_records import get_record_prefix
 from tideover.filesystem.inputs.registry import INBOX_DIRECTORY_NAME
 from tideover.filesystem.publication.output_tree import OutputTree
@@ -58,17 +58,21 @@ def read_published_copy(store: Store, tree: OutputTree, digest: bytes) -> bytes 
     return None
 
 
+def has_written_chunk(
+    manifest: GroupManifest, segments: Mapping[bytes, Bytes], digest: bytes
+) -> bool:
+    """Return whether a file of the group has bytes of the chunk, which is then no input's."""
+    blocks = open_block_table(TableSet(bytes(segments[item]) for item in manifest.contents))
+    return any(extent.source == digest for block in blocks.values() for extent in block)
+
+
 def needs_chunk(store: Store, job_id: str, commit: Commit, digest: bytes) -> bool:
     """Return whether the store commit has a file with bytes of the chunk, or cannot be read."""
     try:
-        for piece in _iterate_pieces(store, job_id, commit):
-            tables = TableSet(bytes(piece.chunks[item]) for item in piece.manifest.contents)
-            blocks = open_block_table(tables).values()
-            if any(extent.source == digest for block in blocks for extent in block):
-                return True
+        pieces = _iterate_pieces(store, job_id, commit)
+        return any(has_written_chunk(item.manifest, item.chunks, digest) for item in pieces)
     except CorruptDataError:
         return True
-    return False
 
 
 def quarantine_chunk(store: Store, job_id: str, digest: bytes) -> None:
@@ -115,7 +119,10 @@ def _iterate_store_commits(log: CommitLog) -> Iterator[Commit]:
 def _iterate_pieces(store: Store, job_id: str, commit: Commit) -> Iterator[FilePiece]:
     checkpoints = CheckpointStore(store, job_id)
     for group in range(len(commit.digests)):
-        entries, key = checkpoints.read_committed_index(commit, group), (commit.checkpoint_id, group)
+        entries, key = (
+            checkpoints.read_committed_index(commit, group),
+            (commit.checkpoint_id, group),
+        )
         index, buffer = len(entries) - 1, memoryview(bytearray(entries[-1].byte_count))
         checkpoints.download_piece(key, index, buffer, entries[-1].digest, lambda _: None)
         yield read_piece(buffer, PieceLabel(job_id, *key, index))

@@ -1,0 +1,61 @@
+"""KB-5: a chunk that is damaged in the store is repaired, or computed again."""
+
+import random
+
+import pytest
+
+from tests.harness.model import WAIT_FOR_GATE
+from tests.harness.operations import require_success
+from tideover.filesystem.content.chunks import compute_digest, get_chunk_key
+
+FIELD = random.Random(0).randbytes(1 << 19)
+KEY = get_chunk_key(compute_digest(FIELD))
+WRITE_FIELD = """
+if step == 5 and comm.rank == 1:
+    import random
+    (output_directory / "field").write_bytes(random.Random(0).randbytes(1 << 19))
+"""
+COPY_FIELD = """
+if comm.rank == 0:
+    (output_directory / "result").write_bytes((output_directory / "field").read_bytes()[::-1])
+"""
+OPTIONS = ("--spares", 0, "--store-interval", "1h")
+
+
+def stop_and_damage_chunk(job, end):
+    """Leave intact only the published copy of the field. Return the expected output."""
+    job.write_program(step=WRITE_FIELD + WAIT_FOR_GATE, end=end)
+    expected, launcher = job.run_reference(), job.start_model(*OPTIONS)
+    job.wait_for_step(30)
+
+    def is_only_published():
+        require_success(job.try_command("checkpoint"), "the store has a checkpoint")
+        keys = (key for key in job.store.list_keys("checkpoints") if key.endswith(".piece"))
+        is_in_piece = any(FIELD in (job.store.get(key) or b"") for key in keys)
+        return job.store.get("output/field") == job.store.get(KEY) == FIELD and not is_in_piece
+
+    job.wait_until(is_only_published, "the upload and the publication of the field")
+    job.run_command("stop")
+    launcher.wait()
+    job.store.put(KEY, FIELD[::-1])
+    return expected
+
+
+def test_chunk_is_repaired_from_the_published_file(job):
+    expected = stop_and_damage_chunk(job, COPY_FIELD)
+    job.assert_output(launcher := job.start_model(*OPTIONS), expected)
+    assert "revoking" not in launcher.stderr
+    assert job.store.get(KEY) == FIELD
+
+
+@pytest.mark.parametrize("reader", ["program", "running_publication", "final_publication"])
+def test_lost_chunk_is_computed_again(job, reader):
+    expected = stop_and_damage_chunk(job, COPY_FIELD if reader == "program" else "")
+    # A running job publishes a file again only if its size differs.
+    job.store.put("output/field", b"" if reader == "running_publication" else FIELD[::-1])
+    launcher = job.start_model(*OPTIONS, "--checkpoint-interval", "1s")
+    if reader == "running_publication":
+        job.wait_until(lambda: job.store.get("output/field") == FIELD, "the field's publication")
+    job.assert_output(launcher, expected)
+    assert "no other copy is left" in launcher.stderr
+    assert job.store.get(KEY) == FIELD
