@@ -1,0 +1,19 @@
+# A damaged chunk is repaired, or computed again
+
+**Problem.** All checkpoints share one copy of each chunk, so one damaged object ended the job at every resume (KB-5).
+
+| Option | Result |
+|---|---|
+| Store each chunk twice | It doubles the traffic and the size of all output, for a rare fault. |
+| Check all chunks at each load | A takeover would wait for the store, and grow with the job's output. |
+| **Act when a read or a publication finds the damage** | Chosen. It costs nothing until then. |
+
+The node that finds it tries these copies, each against the digest: its file servers' caches and its held pieces; those of the other groups' nodes; the published files;
+the pieces of all stored checkpoints; the inbox. It writes a valid one back to the store. An import and an export read the copies in the store, and write nothing.
+
+Without a copy, the node reads the tables of each store commit, reports those that need the chunk as unusable, and ends its instance. The coordinator revokes them, as it does for a lost piece.
+The tables of a memory commit are spread over other nodes, so it always counts as unusable. The damaged object is moved to `claims/JOB_ID/files/damaged/`, since an upload skips a key that has the right size.
+It is not deleted, because another node may just have repaired it, or the fault may be in the path to the store.
+
+**What remains.** The job never restores the earlier checkpoints of `--keep`, so it starts again if both of the newest need the chunk. The job's copy of an input that has changed or gone cannot be computed again, and its loss stops the job by name.
+A published file is a source only if the published files have the whole chunk.
