@@ -14,7 +14,7 @@ from tideover.agent.files.settings import create_server_settings
 from tideover.agent.settings import NodeSettings
 from tideover.connections.network import Network
 from tideover.errors import ProgramError, StoreError
-from tideover.filesystem.chunk_messages import ChunkFound
+from tideover.filesystem.agent_messages import ChunkFound
 from tideover.filesystem.settings import FileServerSettings
 from tideover.protocol import events, history
 from tideover.protocol.messages import Route

@@ -82,11 +82,15 @@ class CheckpointFiles:
 
     def open_contents(self) -> FileContents:
         """Return the reader of the results of `list_files`."""
-        return FileContents(self.store, self.settings, self.manifests, self._chunks, _ignore)
+        return FileContents(
+            self.store, self.settings, self.manifests, self._chunks, _ignore, self.read_chunk
+        )
 
     def open_output(self) -> OutputTree:
         """Return the files as `output/` would have them."""
-        return OutputTree(self.store, self.settings, self.manifests, self._chunks, _ignore)
+        return OutputTree(
+            self.store, self.settings, self.manifests, self._chunks, _ignore, self.read_chunk
+        )
 
     def read_chunk(self, digest: bytes) -> bytes:
         """Return a verified chunk, from any copy that the store has."""

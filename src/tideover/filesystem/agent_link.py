@@ -14,7 +14,6 @@ import msgspec
 
 from tideover.errors import CorruptDataError, ProgramError
 from tideover.filesystem import agent_messages as messages
-from tideover.filesystem.chunk_messages import ChunkFound, FindChunk
 from tideover.filesystem.content.chunk_pool import ChunkPool
 from tideover.filesystem.content.piece import NEW_INPUT_SCOPE, Snapshot, read_piece
 from tideover.filesystem.content.store import ContentStore
@@ -27,8 +26,7 @@ from tideover.support.async_channel import AsyncChannel
 
 MAX_DISK_BYTES = 16 << 30
 
-_Command = messages.ToServer | FindChunk
-_decoder: msgspec.msgpack.Decoder[_Command] = msgspec.msgpack.Decoder(_Command)
+_decoder: msgspec.msgpack.Decoder[messages.ToServer] = msgspec.msgpack.Decoder(messages.ToServer)
 
 
 class Server(Protocol):
@@ -72,8 +70,8 @@ class AgentLink:
     def __init__(self, settings: FileServerSettings, agent_descriptor: int, server: Server) -> None:
         self._server = server
         self._connection = socket.socket(fileno=agent_descriptor)
-        self._channel: AsyncChannel[_Command] | None = None
-        self._commands: asyncio.Queue[_Command] = asyncio.Queue()
+        self._channel: AsyncChannel[messages.ToServer] | None = None
+        self._commands: asyncio.Queue[messages.ToServer] = asyncio.Queue()
         self._call_ids = itertools.count()
         self._calls: dict[int, asyncio.Future[bytes]] = {}
         self._snapshot: Snapshot | None = None
@@ -122,7 +120,7 @@ class AgentLink:
     def _report_problem(self, message: str) -> None:
         self._send(messages.Problem(_escape_surrogates(message)))
 
-    def _send(self, message: messages.ToAgent | ChunkFound, *descriptors: int) -> None:
+    def _send(self, message: messages.ToAgent, *descriptors: int) -> None:
         assert self._channel is not None
         self._channel.send(message, descriptors)
 
@@ -133,7 +131,7 @@ class AgentLink:
         self._send(messages.Call(call_id, request), *descriptors)
         return await future
 
-    def _handle_message(self, message: _Command) -> None:
+    def _handle_message(self, message: messages.ToServer) -> None:
         if not isinstance(message, messages.Reply):
             self._commands.put_nowait(message)
         elif not (future := self._calls.pop(message.call_id)).cancelled():
@@ -180,9 +178,9 @@ class AgentLink:
                     self._send(messages.Loaded())
                 case messages.AddLogConnection():
                     self._server.add_log_connection(self._take_descriptor())
-                case FindChunk(digest):
+                case messages.FindChunk(digest):
                     is_referenced = self._pool.is_referenced(digest)
-                    self._send(ChunkFound(self._pool.find_copy(digest), is_referenced))
+                    self._send(messages.ChunkFound(self._pool.find_copy(digest), is_referenced))
                 case messages.TakeSnapshot():
                     self._take_snapshot(message)
                 case messages.WritePiece():

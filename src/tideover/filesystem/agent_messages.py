@@ -94,6 +94,12 @@ class WritePiece(Message, frozen=True):
     step: int
 
 
+class FindChunk(Message, frozen=True):
+    """Answered by `ChunkFound`."""
+
+    digest: bytes
+
+
 class Reply(Message, frozen=True):
     """Answers a `Call`. A call that stops the job gets no reply."""
 
@@ -123,6 +129,13 @@ class SnapshotRefused(Message, frozen=True):
 
 class PieceWritten(Message, frozen=True):
     byte_count: int
+
+
+class ChunkFound(Message, frozen=True):
+    """`data` is the server's cached copy. With `is_referenced`, the job has written the chunk."""
+
+    data: bytes | None
+    is_referenced: bool
 
 
 class RequestsPaused(Message, frozen=True):
@@ -262,6 +275,7 @@ ToServer = (
     | AddConnection
     | TakeSnapshot
     | WritePiece
+    | FindChunk
     | PauseRequests
     | ResumeRequests
     | StartLog
@@ -276,6 +290,7 @@ ToAgent = (
     | SnapshotTaken
     | SnapshotRefused
     | PieceWritten
+    | ChunkFound
     | RequestsPaused
     | RequestConnection
     | LinkLost

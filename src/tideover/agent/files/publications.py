@@ -119,8 +119,9 @@ class FilePublications:
                 if await self._repair(damage):
                     repaired_digests.add(damage.error.digest)
                     continue
-                if is_final:  # Once no holder is left, the output is captured again.
-                    context.submit(events.BundleCorrupt(bundle.key))
+                if is_final:  # The output is captured again, and this copy stays until then.
+                    context.submit(events.CommitsUnusable((checkpoint_id,)))
+                    context.submit(events.BundleCorrupt(bundle.key, is_released=True))
                     return
             context.submit(events.PublishDone(bundle.key))
             return

@@ -10,7 +10,6 @@ from tideover.agent.context import NodeContext
 from tideover.agent.files.store_requests import StoreRequests
 from tideover.errors import TideoverError
 from tideover.filesystem import agent_messages as messages
-from tideover.filesystem.chunk_messages import ChunkFound, FindChunk
 from tideover.filesystem.content.chunks import DamagedChunkError
 from tideover.filesystem.content.disk_cache import CacheFile
 from tideover.support.async_channel import AsyncChannel
@@ -22,11 +21,10 @@ Result = (
     | messages.SnapshotTaken
     | messages.SnapshotRefused
     | messages.PieceWritten
-    | ChunkFound
+    | messages.ChunkFound
 )
 
-_Message = messages.ToAgent | ChunkFound
-_decoder: msgspec.msgpack.Decoder[_Message] = msgspec.msgpack.Decoder(_Message)
+_decoder: msgspec.msgpack.Decoder[messages.ToAgent] = msgspec.msgpack.Decoder(messages.ToAgent)
 
 
 class ServerLink:
@@ -57,11 +55,11 @@ class ServerLink:
         self.server_descriptor = server_end.detach()
         self._channel = AsyncChannel(agent_end, _decoder, self._handle_message, self.close)
 
-    def send(self, message: messages.ToServer | FindChunk, descriptors: Sequence[int] = ()) -> None:
+    def send(self, message: messages.ToServer, descriptors: Sequence[int] = ()) -> None:
         self._channel.send(message, descriptors)
 
     def call(
-        self, message: messages.ToServer | FindChunk, descriptors: Sequence[int] = ()
+        self, message: messages.ToServer, descriptors: Sequence[int] = ()
     ) -> "asyncio.Future[Result | None]":
         """Send a command now. The result is its answer, or None if the server has ended."""
         result: asyncio.Future[Result | None] = asyncio.get_running_loop().create_future()
@@ -89,7 +87,7 @@ class ServerLink:
         if not (future := self._results.popleft()).cancelled():
             future.set_result(result)
 
-    def _handle_message(self, message: _Message) -> None:
+    def _handle_message(self, message: messages.ToAgent) -> None:
         descriptors = self._channel.received_descriptors
         file = CacheFile(descriptors.popleft()) if descriptors else None
         if self._is_closed:

@@ -21,7 +21,6 @@ from tideover.checkpoint.piece import PieceLabel
 from tideover.connections.requests import FileRequest
 from tideover.errors import CorruptDataError
 from tideover.filesystem import agent_messages as messages
-from tideover.filesystem.chunk_messages import ChunkFound, FindChunk
 from tideover.filesystem.content.chunks import DamagedChunkError
 from tideover.filesystem.content.piece import read_piece
 from tideover.filesystem.references import FileReference
@@ -253,14 +252,14 @@ class FileService:
         finally:
             self._context.cache.pool.release(buffer)
 
-    async def find_chunk(self, digest: bytes) -> ChunkFound:
+    async def find_chunk(self, digest: bytes) -> messages.ChunkFound:
         """Return what the server has of a chunk. One that is loading has nothing."""
         is_loaded = self._load_result is not None and self._load_result.done()
         if is_loaded and self._link is not None:
-            result = await self._link.call(FindChunk(digest))
-            if isinstance(result, ChunkFound):
+            result = await self._link.call(messages.FindChunk(digest))
+            if isinstance(result, messages.ChunkFound):
                 return result
-        return ChunkFound(None, is_referenced=False)
+        return messages.ChunkFound(None, is_referenced=False)
 
     def list_routes(self) -> list[Route]:
         return [route for route in self._plan.routes if route is not None]

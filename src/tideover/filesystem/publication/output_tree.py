@@ -71,21 +71,23 @@ class FileContents:
         manifests: list[GroupManifest],
         known_segments: Mapping[bytes, bytes],
         consume: Callable[[int], None],
+        fetch_chunk: Callable[[bytes], bytes] | None = None,
     ) -> None:
         self._store = store
         self._settings = settings
         self.manifests = manifests
         self._consume = consume
         self._inputs = InputRegistry(store, settings, manifests[0].input_scope, consume)
+        fetch = fetch_chunk or functools.partial(download_chunk, store)
         self._read_chunk = functools.lru_cache(CACHED_CHUNK_COUNT)(
-            lambda digest: known_segments.get(digest) or download_chunk(store, digest)
+            lambda digest: known_segments.get(digest) or fetch(digest)
         )
         digests = {digest for item in manifests for digest in (*item.metadata, *item.contents)}
         self.segments = dict(
             map_in_threads(
                 lambda digest: (
                     digest,
-                    known_segments.get(digest) or download_chunk(store, digest),
+                    known_segments.get(digest) or fetch(digest),
                 ),
                 digests,
             )
@@ -192,8 +194,9 @@ class OutputTree(FileContents):
         manifests: list[GroupManifest],
         known_segments: Mapping[bytes, bytes],
         consume: Callable[[int], None],
+        fetch_chunk: Callable[[bytes], bytes] | None = None,
     ) -> None:
-        super().__init__(store, settings, manifests, known_segments, consume)
+        super().__init__(store, settings, manifests, known_segments, consume, fetch_chunk)
         sources, self.omitted_links = resolve_links(self.list_files(), self._find_unchanged_input)
         paths = assign_output_paths(sources, settings)
         self._sources = {name: sources[path] for name, path in paths.items()}

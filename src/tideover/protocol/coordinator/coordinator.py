@@ -186,7 +186,7 @@ class Coordinator:
         )  # fmt: skip
         self._finish = Finish(
             environment, members, log, rank_map, checkpoints, takeovers, requests, transfers,
-            termination,
+            termination, inventory,
         )  # fmt: skip
         self._directives = Directives(
             environment, members, log, inventory, rank_map, departures, checkpoints, takeovers,

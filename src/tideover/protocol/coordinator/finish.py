@@ -6,6 +6,7 @@ from typing import Literal
 from tideover.protocol import history
 from tideover.protocol.coordinator.checkpoint import Checkpoints
 from tideover.protocol.coordinator.environment import Environment
+from tideover.protocol.coordinator.inventory import Inventory
 from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Members
 from tideover.protocol.coordinator.plan import RankMap
@@ -29,6 +30,7 @@ class Finish:
     _save_requests: SaveRequests
     _transfers: Transfers
     _termination: Termination
+    _inventory: Inventory
     _published_groups: dict[str, set[int]] = field(default_factory=dict)
 
     def is_flush_skipped(self) -> bool:
@@ -64,7 +66,8 @@ class Finish:
         commit, pending = self._log.tail.output, self._log.pending
         if commit is None or (pending is not None and pending.output != commit):
             return None
-        checkpoint_id = commit.checkpoint_id
+        if (checkpoint_id := commit.checkpoint_id) in self._inventory.unusable_ids:
+            return None
         published = self._published_groups.setdefault(checkpoint_id, set())
         for member in self._members.by_node.values():
             published.update(key[1] for key in member.state.published if key[0] == checkpoint_id)
