@@ -25,6 +25,7 @@ OPTIONS = ("--spares", 0, "--store-interval", "1h")
 def stop_and_damage_chunk(job, end):
     """Leave intact only the published copy of the field. Return the expected output."""
     job.write_program(step=WRITE_FIELD + WAIT_FOR_GATE, end=end)
+    job.step_seconds = 0
     expected, launcher = job.run_reference(), job.start_model(*OPTIONS)
     job.wait_for_step(30)
 
