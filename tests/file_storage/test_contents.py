@@ -179,6 +179,7 @@ async def test_damaged_chunk_in_the_store_stops_the_job_by_name(job, stored, wor
     await group.contents.write(1, 0, b"bytes")
     await wait_for_uploads(job)
     job.store.put(key, stored) if stored else job.store.delete(key)
+    job.context.cache.bundles.clear()  # The earlier piece has a copy.
     group = await job.restore(await job.take_checkpoint())
     assert f"{key} is {word} the store" in await job.expect_failure(group.contents.read(1, 0, 5))
 
