@@ -32,6 +32,8 @@ FINISH_RESTORE_IOCTL = 0x7702  # _IO('w', 2)
 PREPARE_SNAPSHOT_IOCTL = 2 << 30 | MAX_MESSAGE_BYTES << 16 | 0x7703  # _IOR('w', 3, char[])
 CALL_RECORD = struct.Struct("<IIQQ")  # A `FileCall`. The reply is a boolean.
 INTERRUPT_IOCTL = 3 << 30 | CALL_RECORD.size << 16 | 0x7704  # _IOWR('w', 4, CALL_RECORD)
+# The file server's tree, without the mounts that cover parts of it.
+UNCOVERED_ROOT = "/dev/tideover/root"
 _FLOCK = struct.Struct("hhqqi4x")
 
 
@@ -46,10 +48,16 @@ class FileReference(msgspec.Struct, frozen=True, array_like=True):
     path: bytes
     ancestors: tuple[int, ...] = ()
 
+    def get_mount_path(self) -> bytes:
+        """Return the prefix of `path` at which the tree's root is mounted."""
+        root = os.fsencode(UNCOVERED_ROOT)
+        return root if self.path.startswith(root + b"/") else b""
+
     def list_components(self) -> list[tuple[bytes | None, int]]:
         """Return the name and the inode of each ancestor, and of the file itself."""
         inodes = (*self.ancestors, self.inode)
-        names: list[bytes | None] = [name for name in self.path.split(b"/") if name]
+        path = self.path.removeprefix(self.get_mount_path())
+        names: list[bytes | None] = [name for name in path.split(b"/") if name]
         if len(names) != len(inodes):
             names = [None] * len(inodes)
         return list(zip(names, inodes, strict=True))
@@ -118,7 +126,7 @@ def resolve_reference(reference: FileReference) -> bytes:
     if not reference.ancestors:
         is_named = _has_inode(reference.path, reference.inode)
         return reference.path if is_named else get_inode_path(reference.inode)
-    path = b""
+    path = reference.get_mount_path()
     for name, inode in reference.list_components():
         is_named = name is not None and _has_inode(named_path := path + b"/" + name, inode)
         path = named_path if is_named else get_inode_path(inode, path)

@@ -12,6 +12,7 @@ import stat
 from tideover.errors import ProgramError
 from tideover.filesystem.layout import BYTECODE_DIRECTORY_NAME
 from tideover.filesystem.namespace import describe_outside_write
+from tideover.filesystem.references import UNCOVERED_ROOT as UNCOVERED_ROOT
 from tideover.support.libc import (
     PAGE_SIZE,
     Call,
@@ -24,8 +25,6 @@ from tideover.support.libc import (
 from tideover.tracing.arch import RED_ZONE_BYTES, Registers
 from tideover.tracing.tracee import RepeatedCall
 
-# The file server's tree, without the mounts that cover parts of it.
-UNCOVERED_ROOT = "/dev/tideover/root"
 WRITE_FLAGS = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 # For the file that a call changes: the indices of the arguments with its directory and its path.
 WRITING_CALLS: dict[int, tuple[int | None, int | None]] = {
