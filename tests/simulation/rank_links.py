@@ -28,7 +28,7 @@ class RankLinks:
 
     def measure_traffic(self):
         return tuple(
-            Traffic(group, 1, *(MESSAGE_BYTES * counts[group] for counts in self._list_counts()), 0)
+            Traffic(group, *(MESSAGE_BYTES * counts[group] for counts in self._list_counts()))
             for group in sorted(links._instance.group for links in self._peers)
         )
 

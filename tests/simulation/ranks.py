@@ -173,7 +173,7 @@ class Instance:
             is_at_limit=is_waiting and (self._may_return or image.word < RETURN_WORD),
             is_stopped=self.is_stopped,
             is_awaited=self.is_loading and not self.is_waiting_for_store,
-            traffic=self.links.measure_traffic() if is_stalled else (),
+            traffic=self.links.measure_traffic() if is_stalled else None,
             is_computing=is_busy and not self.is_hung,
             step_count=None if scenario.is_open_ended else scenario.step_count,
             lag_seconds=self.shadow.get_lag(),

@@ -38,7 +38,7 @@ def test_waiting_thread_is_blocked_only_without_a_wake_source(activity, wake_sou
         pid, children = process.pid, psutil.Process(process.pid).children()
         try:
             wait_until(lambda: list_thread_states([pid])[0].activity == activity, "the wait")
-            mpi = SimpleNamespace(describe_threads=lambda _: (pid, 0), list_pids=lambda: [pid])
+            mpi = SimpleNamespace(describe_threads=lambda _: (pid, set()), list_pids=lambda: [pid])
             calls = BlockedCalls(mpi, lambda: [pid, *(c.pid for c in children)], events.append)
 
             def update_calls():

@@ -124,12 +124,16 @@ class MpiService:
         """Return the process of each rank that has attached the engine."""
         return [rank.owner.pid for rank in self._ranks.values() if rank.owner is not None]
 
-    def describe_threads(self, rank: int) -> tuple[int, int] | None:
-        """Return the rank's pid and how many of its threads poll for MPI, if any may call MPI."""
+    def describe_threads(self, rank: int) -> tuple[int, set[int]] | None:
+        """Return the rank's pid and its threads that only wait for MPI, if any may call MPI."""
         owner = self._ranks[rank].owner
         if owner is None or not self._ranks[rank].control_plane.allows_all_threads():
             return None
-        return owner.pid, 1 + bool(owner.plane.window_count)
+        tids, waiter = {owner.plane.progress_tid}, owner.plane.first_waiter
+        while waiter:
+            tids.add(waiter.tid)
+            waiter = waiter.next
+        return owner.pid, tids - {0}
 
     def compute_balance(self, groups: Collection[int] | None = None) -> int:
         """Return the bytes written to `groups`, or to all, minus those read from them."""

@@ -121,7 +121,10 @@ class InstanceState:
             case events.InstanceFailed() if phase != "failed":
                 self.note_interruption(event.step)
                 self._release_incomplete_bundle()
-                self._update(phase="failed", failure=event.failure, pause=None, cut=None)
+                is_in_load = phase == "loading"
+                is_first_load = is_in_load and not self._has_joined
+                failure = replace(event.failure, is_in_load=is_in_load, is_first_load=is_first_load)
+                self._update(phase="failed", failure=failure, pause=None, cut=None)
                 self._record(history.InstanceEnded, reason=event.failure.message)
 
     def note_interruption(self, step: int) -> None:

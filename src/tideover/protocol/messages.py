@@ -265,10 +265,17 @@ class Directive(Message, frozen=True):
 
 
 class Failure(Value, frozen=True):
-    """Why an instance ended. The job stops after an "error", and tries again after a "crash"."""
+    """Why an instance ended. The job stops after an "error", and tries again after a "crash".
+
+    Attributes:
+        is_in_load: It occurred during a load, so the cause may be the node's.
+        is_first_load: The instance has not run the ranks since its start or its previous load.
+    """
 
     kind: Literal["error", "crash"]
     message: str
+    is_in_load: bool = False
+    is_first_load: bool = False
 
 
 class Pause(Value, frozen=True):
@@ -350,13 +357,19 @@ class InstanceReport(Value, frozen=True):
 
 
 class Traffic(Value, frozen=True):
-    """The kernel's byte counts of an instance's connections to `peer_group`."""
+    """The kernel's counts of the payload of an instance's connections to `peer_group`.
+
+    Attributes:
+        undeliverable_bytes: The part of `unread_bytes` whose ranks have exited.
+        is_connecting: A rank waits for a further connection.
+    """
 
     peer_group: int
-    connection_count: int
-    sent_bytes: int
-    received_bytes: int
-    unread_bytes: int
+    sent_bytes: int = 0
+    received_bytes: int = 0
+    unread_bytes: int = 0
+    undeliverable_bytes: int = 0
+    is_connecting: bool = False
 
 
 class Progress(Value, frozen=True):
@@ -387,7 +400,7 @@ class Progress(Value, frozen=True):
     is_at_limit: bool = False
     is_stopped: bool = False
     is_awaited: bool = False
-    traffic: tuple[Traffic, ...] = ()
+    traffic: tuple[Traffic, ...] | None = None
     is_computing: bool = False
     step_count: int | None = None
     lag_seconds: float | None = None

@@ -9,6 +9,7 @@ from tideover.supervisor import messages
 from tideover.supervisor.idle_threads import ThreadState, list_thread_states, may_get_timer_signal
 
 THREAD_CHECK_SECONDS = 0.5
+SECOND_CHECK_SECONDS = 0.02
 
 
 class BlockedCalls:
@@ -35,6 +36,7 @@ class BlockedCalls:
         """A call of the rank has moved no byte for a while, or with None, no longer."""
         if description is None:
             self._descriptions.pop(rank, None)
+            self._idle_states.pop(rank, None)
             self._report(rank, None)
         else:
             self._descriptions[rank], self.due_time = description, 0.0
@@ -49,36 +51,36 @@ class BlockedCalls:
         for rank, description in self._descriptions.items():
             threads = self._mpi.describe_threads(rank)
             if threads is not None:
-                self.due_time = time.monotonic() + THREAD_CHECK_SECONDS
+                self.due_time = min(self.due_time, time.monotonic() + THREAD_CHECK_SECONDS)
             if threads is None:
                 self._report(rank, description)
             elif not is_frozen:
                 is_blocked = self._are_threads_idle(rank, *threads)
                 self._report(rank, description if is_blocked else None)
 
-    def _are_threads_idle(self, rank: int, pid: int, polling_count: int) -> bool:
+    def _are_threads_idle(self, rank: int, pid: int, engine_tids: set[int]) -> bool:
         """A waiting thread is idle if all helper processes are, and no timer can send a signal.
 
         The threads are not read at one instant, so none of those may have run since the last check.
         """
         previous_states = self._idle_states.pop(rank, None)
         try:
-            states = list_thread_states([pid])
-            if sum(state.activity == "active" for state in states) > polling_count:
-                return False
-            if all(state.activity == "active" for state in states):
+            if not (states := list_thread_states([pid], engine_tids)):
                 return True
+            if any(state.activity == "active" for state in states):
+                return False
             if any(map(may_get_timer_signal, pids := self._list_pids())):
                 return False
-            states = [state for state in states if state.activity == "process"]
             states += list_thread_states(sorted({*pids} - {*self._mpi.list_pids()}))
         except OSError:
             return False
-        if not states:
-            return True
+        if any(state.activity == "active" for state in states):
+            return False
         self._idle_states[rank] = states
-        was_idle = states == previous_states if previous_states else rank in self._reported_ranks
-        return was_idle and all(state.activity != "active" for state in states)
+        if previous_states is not None:
+            return states == previous_states
+        self.due_time = min(self.due_time, time.monotonic() + SECOND_CHECK_SECONDS)
+        return rank in self._reported_ranks
 
     def _report(self, rank: int, description: str | None) -> None:
         if (description is not None) != (rank in self._reported_ranks):

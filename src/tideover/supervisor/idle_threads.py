@@ -4,7 +4,7 @@ import contextlib
 import os
 import signal
 import struct
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from typing import Literal, NamedTuple
 
 from tideover.support import procfs
@@ -20,7 +20,7 @@ class ThreadState(NamedTuple):
     """What a thread waits for without a timeout: a futex, or the pipe or the exit of a process.
 
     Attributes:
-        switch_count: How often it has left a CPU, if it waits for a process.
+        switch_count: How often it has left a CPU, if it waits.
     """
 
     tid: int
@@ -28,14 +28,21 @@ class ThreadState(NamedTuple):
     switch_count: int = 0
 
 
-def list_thread_states(pids: Iterable[int]) -> list[ThreadState]:
+def list_thread_states(
+    pids: Iterable[int], excluded_tids: Container[int] = ()
+) -> list[ThreadState]:
     """Raise `OSError` if a thread or a descriptor has just gone."""
     states = []
     for pid in pids:
         for tid in procfs.list_threads(pid):
+            if tid in excluded_tids:
+                continue
             activity, switch_count = _read_activity(pid, tid), 0
-            if activity == "process":
-                switch_count = int(procfs.read_status(tid)["voluntary_ctxt_switches"])
+            if activity != "active":
+                status = procfs.read_status(tid)
+                switch_count = int(status["voluntary_ctxt_switches"])
+                if not status["State"].startswith("S"):  # A stopped thread shows its call too.
+                    activity = "active"
             states.append(ThreadState(tid, activity, switch_count))
     return states
 

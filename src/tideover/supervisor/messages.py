@@ -261,6 +261,14 @@ class Blocked(Message, frozen=True):
     description: str | None
 
 
+class ConfirmBlocked(Message, frozen=True):
+    """Answered by `BlockedConfirmed`."""
+
+
+class BlockedConfirmed(Message, frozen=True):
+    """Every `Blocked` that was due at the `ConfirmBlocked` has been sent."""
+
+
 class LinesRead(Message, frozen=True):
     """Whole lines of standard output. `first_index` counts the rank's lines since its launch."""
 
@@ -322,6 +330,7 @@ ToSupervisor = (
     | WritePieces
     | SupplyStdin
     | EndRanks
+    | ConfirmBlocked
     | AddConnection
     | DropConnections
 )
@@ -330,6 +339,7 @@ Event = (
     ConnectionRequest
     | LinkLost
     | Blocked
+    | BlockedConfirmed
     | LinesRead
     | ErrorTextRead
     | CoresBound

@@ -181,6 +181,9 @@ class Supervisor:
                 self._send(self._cut.write_pieces(message, descriptors))
             case messages.SupplyStdin():
                 self._trees.stdin.supply(descriptors[0], is_truncated=message.is_truncated)
+            case messages.ConfirmBlocked():
+                self._mpi.handle_events()
+                self._send(messages.BlockedConfirmed())
             case messages.EndRanks():
                 self._end_ranks(None)
             case _:

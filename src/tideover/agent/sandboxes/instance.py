@@ -14,6 +14,7 @@ from tideover.agent.context import NodeContext
 from tideover.agent.evidence import report_evidence
 from tideover.agent.files.service import FileService
 from tideover.agent.sandboxes.capture import Capture
+from tideover.agent.sandboxes.confirmation import BlockedConfirmation
 from tideover.agent.sandboxes.cuts import SandboxCuts
 from tideover.agent.sandboxes.fork_server import ForkServerLink
 from tideover.agent.sandboxes.group_settings import create_group_settings
@@ -75,6 +76,7 @@ class SandboxInstance:
         )
         self.link_pause = LinkPause(context, self.instance_id, self.files, self._send)
         self._timer = StepTimer()
+        self._confirmation = BlockedConfirmation(context.network.timeout_seconds, self._send)
         self._generation = NO_EPOCH  # The last one that the ranks have run in.
         self._incarnation: Incarnation | None = None
         self._ended_incarnation: Incarnation | None = None
@@ -167,8 +169,12 @@ class SandboxInstance:
         word, ranks = min(words.values()), [rank for rank in self.ranks if not rank.has_exited]
         ranks = ranks if self.links.generation is not None else []
         running = [rank for rank in ranks if not limit.is_reached(words[rank])]
-        calls = [f"rank {rank.rank}: {rank.blocked_call}" for rank in running if rank.blocked_call]
-        busy_ranks = tuple(rank.rank for rank in running if not rank.blocked_call)
+        is_confirmed = cuts.is_stopped or not self._confirmation.is_overdue(now)
+        blocked = [rank for rank in running if rank.blocked_call and is_confirmed]
+        calls = [f"rank {rank.rank}: {rank.blocked_call}" for rank in blocked]
+        busy_ranks = tuple(
+            rank.rank for rank in running if not (rank.blocked_call and is_confirmed)
+        )
         has_steps = get_stage(word) == Stage.STEPS or (word and not get_stage(word))
         if cuts.is_stopped or not (running and has_steps):
             self._timer.pause()
@@ -178,6 +184,9 @@ class SandboxInstance:
         if not is_waiting or word != self._sampled_word:
             self._active_at, self._sampled_word = now, word
         is_stalled = now - self._active_at > self._context.network.timeout_seconds / 2
+        if is_stalled and blocked and not cuts.is_stopped:
+            self._confirmation.request_answer(now)
+        exited_ranks = {rank.rank for rank in self.ranks if rank.has_exited}
         return Progress(
             instance_id=self.instance_id,
             step=get_step(word),
@@ -191,7 +200,7 @@ class SandboxInstance:
             or self.link_pause.is_awaited
             or bool(self._incarnation and self._incarnation.is_awaited)
             or bool(self._ended_incarnation and not self._ended_incarnation.exit_code.done()),
-            traffic=self.links.measure_traffic() if is_stalled else (),
+            traffic=self.links.measure_traffic(exited_ranks) if is_stalled else None,
             step_count=limit.get_step_count(),
             lag_seconds=self.shadowing.lag_seconds,
             call_count=limit.count_calls(),
@@ -249,6 +258,7 @@ class SandboxInstance:
         self._context.cache.cores.set_cpus(self.instance_id, ())
         self.links.detach()
         self.links.cancel_early_connections()
+        self._confirmation.end_request()
         self.files.detach()
         self.shadowing.reset()
         self.link_pause.end()
@@ -326,6 +336,8 @@ class SandboxInstance:
 
     def _handle_event(self, event: messages.Event) -> None:
         match event:
+            case messages.BlockedConfirmed():
+                self._confirmation.end_request()
             case _ if self.shadowing.is_shadow:
                 self.shadowing.handle_event(event)
             case messages.LinesRead():

@@ -11,9 +11,9 @@ import itertools
 import socket
 import struct
 import termios
-from collections import defaultdict
-from collections.abc import Sequence
-from typing import Protocol
+from collections import Counter, defaultdict
+from collections.abc import Collection, Sequence
+from typing import NamedTuple, Protocol
 
 import msgspec
 
@@ -39,6 +39,12 @@ class LinkedRank(Protocol):
         """Deliver an `Attach`, `AddConnection` or `DropConnections`."""
 
 
+class _Connection(NamedTuple):
+    socket: socket.socket
+    rank: int
+    is_initiator: bool
+
+
 class RankLinks:
     """The connections of one instance.
 
@@ -55,7 +61,8 @@ class RankLinks:
         self._instance_id = instance_id
         self._ranks = ranks
         self._group_size = context.settings.parameters.group_size
-        self._sockets: dict[int, list[socket.socket]] = defaultdict(list)
+        self._sockets: dict[int, list[_Connection]] = defaultdict(list)
+        self._connecting_counts: Counter[int] = Counter()  # By peer group.
         # The (rank, peer rank) pairs that have a connection, or will get one without a request.
         self._pairs: set[tuple[int, int]] = set()
         self._stale_pairs: set[tuple[int, int]] = set()
@@ -76,7 +83,7 @@ class RankLinks:
         self._is_attached.clear()
         for connections in self._sockets.values():
             for connection in connections:
-                connection.close()
+                connection.socket.close()
         self._sockets.clear()
         self._pairs.clear()
         self._stale_pairs.clear()
@@ -92,7 +99,7 @@ class RankLinks:
             self._broadcast(messages.DropConnections(moved_groups), [])
             for group in moved_groups:
                 for connection in self._sockets.pop(group, ()):
-                    connection.close()
+                    connection.socket.close()
             stale = {pair for pair in self._pairs if pair[1] // self._group_size in moved_groups}
             self._pairs -= stale
             self._stale_pairs |= stale
@@ -135,7 +142,7 @@ class RankLinks:
             connection.close()
         else:
             rank = self._ranks[request.target_rank % self._group_size]
-            self._hand_over(connection, rank, request.source_rank)
+            self._hand_over(connection, rank, request.source_rank, is_initiator=False)
 
     def connect(self, rank: LinkedRank, peer_rank: int) -> None:
         """Open a connection in the background, for as long as the route is current."""
@@ -146,7 +153,10 @@ class RankLinks:
             request = RankRequest(
                 self.generation, self._instance_id, rank.rank, route.instance_id, peer_rank
             )
-            self._context.tasks.start(self._connect(rank, route, request))
+            group = peer_rank // self._group_size
+            self._connecting_counts[group] += 1
+            task = self._context.tasks.start(self._connect(rank, route, request))
+            task.add_done_callback(lambda _: self._connecting_counts.subtract([group]))
 
     def report_loss(self, message: messages.LinkLost) -> None:
         """Report a broken connection, unless the rank has yet to learn that its route is stale."""
@@ -154,17 +164,18 @@ class RankLinks:
         if route is not None and message.route_change_count == self._route_change_count:
             self.report_failure(route)
 
-    def measure_traffic(self) -> tuple[Traffic, ...]:
-        """Return the byte counts per peer group, or none if the kernel does not have them."""
-        try:
-            return tuple(
-                Traffic(
-                    group, len(sockets), *map(sum, zip(*map(_count_bytes, sockets), strict=True))
-                )
-                for group, sockets in sorted(self._sockets.items())
-            )
-        except (OSError, struct.error):
-            return ()
+    def measure_traffic(self, exited_ranks: Collection[int]) -> tuple[Traffic, ...] | None:
+        """Return the byte counts per peer group, or None if the kernel does not have them."""
+        traffic = []
+        for group in sorted({*self._sockets, *+self._connecting_counts}):
+            try:
+                rows = [_count_bytes(item, exited_ranks) for item in self._sockets.get(group, ())]
+            except (OSError, struct.error):
+                return None
+            sent, received, unread, undeliverable = map(sum, zip((0,) * 4, *rows, strict=True))
+            is_connecting = self._connecting_counts[group] > 0
+            traffic.append(Traffic(group, sent, received, unread, undeliverable, is_connecting))
+        return tuple(traffic)
 
     async def _connect(self, rank: LinkedRank, route: Route, request: RankRequest) -> None:
         def is_current() -> bool:
@@ -182,7 +193,7 @@ class RankLinks:
                 await asyncio.sleep(self._context.settings.parameters.heartbeat_seconds)
                 continue
             if is_current():
-                self._hand_over(connection, rank, request.target_rank)
+                self._hand_over(connection, rank, request.target_rank, is_initiator=True)
             else:
                 connection.close()
             return
@@ -207,10 +218,14 @@ class RankLinks:
             is_current = self.generation == generation and self._get_route(peer_rank) == route
             if is_current and not _has_ended(connection):
                 cleanup.pop_all()
-                self._hand_over(connection, self._ranks[rank % self._group_size], peer_rank)
+                own_rank = self._ranks[rank % self._group_size]
+                self._hand_over(connection, own_rank, peer_rank, is_initiator=True)
 
-    def _hand_over(self, connection: socket.socket, rank: LinkedRank, peer_rank: int) -> None:
-        self._sockets[peer_rank // self._group_size].append(connection)
+    def _hand_over(
+        self, connection: socket.socket, rank: LinkedRank, peer_rank: int, *, is_initiator: bool
+    ) -> None:
+        entry = _Connection(connection, rank.rank, is_initiator)
+        self._sockets[peer_rank // self._group_size].append(entry)
         self._pairs.add((rank.rank, peer_rank))
         rank.send(messages.AddConnection(peer_rank), [connection.fileno()])
 
@@ -239,12 +254,15 @@ def _has_ended(connection: socket.socket) -> bool:
         return not isinstance(error, BlockingIOError)
 
 
-def _count_bytes(connection: socket.socket) -> tuple[int, int, int]:
-    """Return how many bytes were written to the socket, have arrived, and are unread."""
-    data = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+def _count_bytes(connection: _Connection, exited_ranks: Collection[int]) -> tuple[int, ...]:
+    """Return how many bytes were written, have arrived, are unread, and will never be read."""
+    data = connection.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
     acknowledged_bytes, received_bytes = _TCP_INFO.unpack(data)
     queued_bytes, unread_bytes = (
-        struct.unpack("i", fcntl.ioctl(connection, request, bytes(4)))[0]
+        struct.unpack("i", fcntl.ioctl(connection.socket, request, bytes(4)))[0]
         for request in (termios.TIOCOUTQ, termios.FIONREAD)
     )
-    return acknowledged_bytes + queued_bytes, received_bytes, unread_bytes
+    # Linux counts the SYN of the initiator as an acknowledged byte, and that of the acceptor not.
+    sent_bytes = acknowledged_bytes + queued_bytes - connection.is_initiator
+    undeliverable_bytes = unread_bytes if connection.rank in exited_ranks else 0
+    return sent_bytes, received_bytes, unread_bytes, undeliverable_bytes

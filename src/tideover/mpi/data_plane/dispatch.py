@@ -57,6 +57,8 @@ from tideover.mpi.data_plane.control import (
 from tideover.mpi.data_plane.progress import (
     Wait,
     advance_wait,
+    end_wait,
+    get_thread_id,
     notify_sleepers,
     poll_briefly,
     poll_once,
@@ -76,7 +78,7 @@ from tideover.mpi.data_plane.requests import (
     get_request,
     is_complete,
 )
-from tideover.mpi.data_plane.state import Plane, Request, Route
+from tideover.mpi.data_plane.state import Plane, Request, Route, Waiter
 from tideover.mpi.data_plane.transfers import (
     run_get_count,
     start_exchange,
@@ -159,12 +161,15 @@ def _continue_shadowed_call(plane: Plane, call: Call, route: Route) -> int:
     if plane.replay:
         wait = Wait(allocate_on_stack(_WAIT_SIZE))
         wait.idle_start_time, wait.is_draining, wait.is_expected = 0, False, True
+        wait.waiter = Waiter(0)
         notify_sleepers(plane)
         while not (plane.replay.mark_time or plane.replay.skipped_count):
             if plane.client.is_parked:
+                end_wait(wait)
                 call.stage = RETURN_STAGE
                 return ENTER_AGAIN
             advance_wait(plane, call, wait)
+        end_wait(wait)
         consume_mark(plane.replay)
     return action
 
@@ -243,6 +248,8 @@ def _start_call(plane: Plane, call: Call, route: Route) -> None:
             call.stage = WAIT_STAGE
             poll_once(plane, True)
     elif kind == constants.PROGRESS_ROUTE:
+        if not plane.progress_tid:
+            plane.progress_tid = get_thread_id()
         is_active = plane.window_count > 0 and poll_briefly(plane, True)
         call.result = (
             ACTIVE_RESULT if is_active else IDLE_RESULT if plane.window_count else NO_WINDOW_RESULT
@@ -331,7 +338,7 @@ def _wait_for_call(plane: Plane, call: Call, route: Route, is_resumed: bool) -> 
         constants.EPOCH_ROUTE <= route.kind <= constants.MATCHED_PROBE_ROUTE
         or route.kind == constants.ACCESS_ROUTE,
     )
-    has_waited = False
+    has_waited, wait.waiter = False, Waiter(0)
     while True:
         wake_count = plane.wake_count
         if _try_call(plane, call, route):
@@ -355,6 +362,7 @@ def _wait_for_call(plane: Plane, call: Call, route: Route, is_resumed: bool) -> 
             skip_mark(plane.replay, get_request(plane, call.request))
         advance_wait(plane, call, wait)
         plane.error, plane.error_communicator = 0, constants.COMM_SELF  # Another thread's.
+    end_wait(wait)
     if action != ENTER_AGAIN and (has_waited or is_resumed):
         withdraw_blocked_report(plane)
     return action

@@ -24,11 +24,12 @@ from tideover.mpi.data_plane.control import (
 from tideover.mpi.data_plane.reductions import combine_blocks
 from tideover.mpi.data_plane.replay import replay_records
 from tideover.mpi.data_plane.requests import finish_orphans_lazily, release_acknowledgements
-from tideover.mpi.data_plane.state import Plane
+from tideover.mpi.data_plane.state import Plane, Waiter
 from tideover.mpi.data_plane.window_targets import serve_windows
-from tideover.native import libc
-from tideover.native.functions import allocate_on_stack, native
-from tideover.native.structures import Int32Array, Structure
+from tideover.native import heap, libc
+from tideover.native.functions import allocate_on_stack, external, native
+from tideover.native.structures import Int32Array, Structure, get_size
+from tideover.support.call_numbers import Call as SystemCall
 from tideover.transport.engine.rings import wake_peers
 from tideover.transport.engine.state import CONNECTION_EVENT, ERROR_EVENT, LOST_LINK_EVENT
 from tideover.transport.engine.waiting import (
@@ -48,6 +49,8 @@ from tideover.transport.engine.waiting import (
 # A call that does not wait moves at most this many slots, or socket reads, on each link.
 _MAX_POLL_COUNT = 64
 _POLL_ENTRIES_SIZE = 16
+_WAITER_SIZE = get_size(Waiter)
+_GETTID = int(SystemCall.GETTID)
 
 
 class Wait(Structure):
@@ -57,11 +60,39 @@ class Wait(Structure):
         idle_start_time: When it last moved a byte, or 0.
         is_draining: It reads every link, not only those with a posted receive.
         is_expected: It is never reported as blocked.
+        waiter: Has the thread's id from its first sleep until `end_wait`.
     """
 
     idle_start_time: int
     is_draining: bool
     is_expected: bool
+    waiter: Waiter
+
+
+@external
+def syscall(number: int) -> int: ...
+
+
+@native
+def get_thread_id() -> int:
+    """The C library has `gettid` only from version 2.30 on."""
+    return syscall(_GETTID)
+
+
+@native
+def _register_waiter(plane: Plane, wait: Wait) -> None:
+    waiter = plane.first_waiter
+    while waiter.tid:
+        if not waiter.next:
+            waiter.next = Waiter(heap.allocate_zeros(_WAITER_SIZE))
+        waiter = waiter.next
+    waiter.tid, wait.waiter = get_thread_id(), waiter
+
+
+@native
+def end_wait(wait: Wait) -> None:
+    if wait.waiter:
+        wait.waiter.tid = 0
 
 
 @native
@@ -148,6 +179,8 @@ def advance_wait(plane: Plane, call: Call, wait: Wait) -> None:
         active_count = plane.client.entered_count - plane.waiter_count - int(plane.has_sleeper)
         may_poll = idle_time < engine.poll_time and active_count <= 1
         pause = choose_pause(policy, now) if may_poll else SLEEP
+        if pause == SLEEP and not wait.waiter:
+            _register_waiter(plane, wait)
         if pause == SPIN and not plane.is_oversubscribed:
             spin_on_rings(engine)
         elif pause == SPIN or pause == YIELD:  # noqa: SIM109

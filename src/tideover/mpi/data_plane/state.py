@@ -189,6 +189,13 @@ class Replay(Structure):
     is_at_end: bool
 
 
+class Waiter(Structure):
+    """A thread that has slept in its present wait, or 0. Never freed, so reads need no mutex."""
+
+    next: "Waiter"
+    tid: int
+
+
 class Plane(Structure):
     """The data plane of one process.
 
@@ -207,6 +214,7 @@ class Plane(Structure):
         error_communicator: The handle whose error handler applies.
         has_sleeper: A thread sleeps on the epoll set, until `interrupt` is written.
         waiter_count: The other sleeping threads, which wait for `condition`.
+        progress_tid: The client's thread that serves windows, once it has called the engine.
         final_communicator: Carries the barrier of MPI_Finalize.
     """
 
@@ -249,6 +257,8 @@ class Plane(Structure):
     is_interrupted: bool
     interrupt: int
     waiter_count: int
+    first_waiter: Inline[Waiter]
+    progress_tid: int
     step: Word
     limit: Word
     final_communicator: Communicator

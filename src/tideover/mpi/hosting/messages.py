@@ -89,12 +89,17 @@ def describe_unmatched_call(engine: Engine) -> str | None:
 
 def describe_wait(plane: Plane, name: str, request_handle: int) -> str:
     """Name the routine, and what its request waits for, or else the first incomplete one."""
+    description = f"MPI_{name}"
     requests = [plane.requests[index] for index in range(plane.request_count)]
     for request in [get_request(plane, request_handle)] if request_handle else requests:
         if not request.is_used or request.is_orphan or is_complete(request):
             continue
+        if request.mode == constants.GENERALIZED_REQUEST:
+            description = f"MPI_{name}: a generalized request waiting for MPI_Grequest_complete"
+            continue
         collective = request.collective
         operations = [collective.operation] if collective else [request.receive, request.send]
-        operation = next(item for item in operations if item and not item.is_complete)
-        return f"MPI_{name}: {diagnosis.describe_operation(plane.engine, operation)}"
-    return f"MPI_{name}"
+        for operation in operations:
+            if operation and not operation.is_complete:
+                return f"MPI_{name}: {diagnosis.describe_operation(plane.engine, operation)}"
+    return description

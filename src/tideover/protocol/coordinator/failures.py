@@ -9,15 +9,16 @@ from tideover.protocol.coordinator.costs import Costs
 from tideover.protocol.coordinator.departures import Departures
 from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.coordinator.hosts import Hosts
+from tideover.protocol.coordinator.load_failures import LoadFailures
 from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.recovery import Recovery
-from tideover.protocol.coordinator.stalled_links import find_stalled_groups
+from tideover.protocol.coordinator.stalled_links import find_stalled_groups, find_undelivered_groups
 from tideover.protocol.coordinator.takeovers import Takeovers
 from tideover.protocol.coordinator.termination import Termination
 from tideover.protocol.identifiers import NO_EPOCH, Epoch, parse_epoch
-from tideover.protocol.messages import LinkFailure, Progress
+from tideover.protocol.messages import Failure, LinkFailure, Progress
 from tideover.protocol.records import Outcome
 from tideover.protocol.steps import Stage
 
@@ -78,7 +79,7 @@ class Failures:
     # The cut number of the newest commit at the last crash. A hang is in later commits too.
     _failed_cut_number: float = math.inf
     _failure_counts: Counter[tuple[int, int]] = field(default_factory=Counter)  # By the commit.
-    _standby_failure_counts: Counter[str] = field(default_factory=Counter)  # By the routed id.
+    _load_failures: dict[int, LoadFailures] = field(default_factory=dict)  # By group.
     _signalled_groups: set[tuple[str, int]] = field(default_factory=set)
     _busy_seconds: dict[object, float] = field(default_factory=dict)
     _sampled_at: float = math.inf
@@ -103,6 +104,7 @@ class Failures:
             is_past_cut = newest is not None and newest.cut_number > self._failed_cut_number + 1
             if is_past_cut or self._map.get_job_step() > self._failed_step + 1:
                 self._attempt_count = 0
+        self._forget_load_failures()
         self._check_broken_links()
         self._check_failures()
         self._check_standbys()
@@ -181,6 +183,8 @@ class Failures:
             owner = self._map.get_owner(group) if failure else None
             if failure is None or (owner and owner.state.fault):  # `NodeFaults` acts on that.
                 continue
+            if failure.is_in_load and owner and self._replace_loader(group, owner, failure):
+                return
             if failure.kind == "error":
                 self._termination.end_job(Outcome("failed", failure.message))
                 return
@@ -194,19 +198,47 @@ class Failures:
             if standby and standby.failure and not takeover.is_speculative:
                 member = self._members.by_node[takeover.target.node_id]
                 if member.is_safe and member.state.fault is None:
-                    self._replace_standby(group, standby.failure.message)
+                    self._replace_standby(group, member, standby.failure)
 
-    def _replace_standby(self, group: int, message: str) -> None:
-        """A checkpoint that no standby can load would fail the job at its next loss."""
-        self._takeovers.release_standby(group)
+    def _forget_load_failures(self) -> None:
+        for group, failures in list(self._load_failures.items()):
+            instance = self._map.list_instances()[group]
+            is_new = instance is not None and instance.instance_id != failures.routed_id
+            if instance and is_new and instance.phase == "running":
+                del self._load_failures[group]
+
+    def _record_load_failure(self, group: int, member: Member, failure: Failure) -> bool:
+        """Return whether another attempt on `member` is useless."""
+        failures = self._load_failures.setdefault(group, LoadFailures(self._environment.now))
         route = self._map.plan.routes[group]
-        routed_id = route.instance_id if route else ""
-        self._standby_failure_counts[routed_id] += 1
-        message = f"a replacement for group {group} has failed: {message}"
-        if route and (
-            reason := describe_exhausted_attempts(self._standby_failure_counts[routed_id], 0)
-        ):
+        return failures.record_failure(member.node_id, failure, route.instance_id if route else "")
+
+    def _evict_or_give_up(self, group: int, member: Member, message: str) -> None:
+        """A checkpoint that no node can load would fail the job at its next loss."""
+        failures = self._load_failures[group]
+        if failures.is_exhausted(self._hosts.list_spares()):
+            reason = f"giving up after {failures.node_count} attempts on different nodes"
             self._termination.end_job(Outcome("failed", f"{reason}: {message}"))
+        else:
+            self.evict_node(member, message)
+
+    def _replace_loader(self, group: int, member: Member, failure: Failure) -> bool:
+        """Return False if the routed instance's failed load counts as any other failure.
+
+        A job that has lost a node waits for a suitable one, as it does for any.
+        """
+        is_unsuitable = self._record_load_failure(group, member, failure)
+        is_replacement = failure.is_first_load and self._map.header.state == "restoring"
+        if not is_unsuitable or not (is_replacement or self._hosts.list_spares()):
+            return False
+        self._evict_or_give_up(group, member, f"group {group} does not load: {failure.message}")
+        return True
+
+    def _replace_standby(self, group: int, member: Member, failure: Failure) -> None:
+        self._takeovers.release_standby(group)
+        message = f"a replacement for group {group} has failed: {failure.message}"
+        if self._record_load_failure(group, member, failure):
+            self._evict_or_give_up(group, member, message)
         else:
             self._environment.report_problem(message)
 
@@ -245,7 +277,8 @@ class Failures:
             if message is not None:
                 self._hosts.exclude_instance(route.instance_id)
                 if self._takeovers.is_standby(group, route):
-                    self._replace_standby(group, message)
+                    member = self._members.by_node[route.node_id]
+                    self._replace_standby(group, member, Failure("crash", message))
                 else:
                     self._retry(message, (group,))
                 return
@@ -280,7 +313,7 @@ class Failures:
 
     def _check_deadlock(self) -> None:
         header, samples = self._map.header, list(filter(None, self._map.list_samples()))
-        is_stopped = any(sample.is_stopped for sample in samples)
+        is_stopped = any(item.is_stopped or item.is_waiting_for_store for item in samples)
         if header.state != "running" or is_stopped or not self._map.is_blocked():
             self._stall = None
             return
@@ -291,8 +324,10 @@ class Failures:
         if now - self._stall[1] < timeout:
             return
         self._stall = None
-        if pairs := find_stalled_groups(samples):
+        if pairs := find_stalled_groups(samples) or find_undelivered_groups(samples):
             self._handle_stalled_links(pairs)
+            return
+        if any(sample.traffic is None for sample in samples):
             return
         calls = [call for sample in samples for call in sample.blocked_calls]
         description = "; ".join(calls[:8]) + ("; ..." if calls[8:] else "")

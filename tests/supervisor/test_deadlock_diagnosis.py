@@ -1,0 +1,53 @@
+"""Each program waits in MPI for longer than a diagnosis takes, goes on, and then deadlocks."""
+
+import pytest
+
+from tests.supervisor.test_cuts import add_program, read_tail
+
+PREAMBLE = """
+import os, signal, threading
+from gate import pass_gate
+from mpi4py import MPI
+world = MPI.COMM_WORLD
+"""
+PROGRAMS = {
+    # Only rank 0 of the file has a thread that serves windows.
+    "thread beside an open file": """
+file = MPI.File.Open(world, "data", MPI.MODE_CREATE | MPI.MODE_RDWR)
+if world.rank:
+    threading.Thread(target=world.recv, kwargs={"tag": 1}).start()
+    pass_gate()
+    world.send(None, 0)
+else:
+    world.recv()
+""",
+    "generalized request": """
+if world.rank:
+    request = MPI.Grequest.Start(lambda status: None, lambda: None, lambda is_complete: None)
+    alias = MPI.Grequest(request)
+    threading.Thread(target=lambda: (pass_gate(), alias.Complete())).start()
+    request.Wait()
+    world.send(None, 0)
+else:
+    world.recv()
+""",
+}
+DEADLOCK = """
+print("done", flush=True)
+world.recv(tag=2)
+"""
+
+
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_only_the_real_deadlock_is_diagnosed(sandbox_job, name):
+    add_program(sandbox_job, PREAMBLE + PROGRAMS[name] + DEADLOCK)
+    job = sandbox_job.job
+    sandbox_job.start(2, 1, "--failure-timeout", "5s", "--checkpoint-interval", "1s", "model.py")
+    job.wait_until(
+        lambda: (commit := read_tail(job).newest_commit) and commit.cut_number > 12,
+        "commits during the wait",
+    )
+    sandbox_job.gates.release()
+    assert job.launcher.wait() == 1
+    assert job.launcher.stdout == "done\n" * 2
+    assert "deadlock: no rank can continue" in job.launcher.stderr
