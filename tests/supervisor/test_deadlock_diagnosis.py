@@ -43,10 +43,9 @@ def test_only_the_real_deadlock_is_diagnosed(sandbox_job, name):
     add_program(sandbox_job, PREAMBLE + PROGRAMS[name] + DEADLOCK)
     job = sandbox_job.job
     sandbox_job.start(2, 1, "--failure-timeout", "5s", "--checkpoint-interval", "1s", "model.py")
-    job.wait_until(
-        lambda: (commit := read_tail(job).newest_commit) and commit.cut_number > 12,
-        "commits during the wait",
-    )
+    sandbox_job.advance_to_gate(0)
+    sandbox_job.commit()
+    job.wait_until(lambda: read_tail(job).newest_commit.cut_number > 12, "commits during the wait")
     sandbox_job.gates.release()
     assert job.launcher.wait() == 1
     assert job.launcher.stdout == "done\n" * 2

@@ -5,6 +5,8 @@ epoll set, and the others wait for a condition. Whoever may have changed what th
 what the epoll set must watch, calls `notify_sleepers` before it releases the mutex.
 """
 
+# mypy: disable-error-code="empty-body"
+
 from select import POLLIN
 
 from tideover.mpi.data_plane.client import Call
