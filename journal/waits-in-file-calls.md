@@ -32,7 +32,7 @@ The file server reports twice a second whether a request waits for the store or 
 | Cause | The coordinator |
 |---|---|
 | The store | Counts nothing, also towards `--step-timeout`. The job pauses at `--max-loss`. A node that alone lacks the store is evicted. |
-| A peer | Rolls back after 4 failure timeouts, unless some group waits for the store |
+| A peer | Rolls back after half of `--max-loss`, unless some group waits for the store. The third time in a row fails the job ([CORE-301](bugs/bug-core-301-long-call-to-a-peer.md)). |
 | The program | Fails the job after half of `--max-loss`, as before |
 
 Each agent also reads TCP_INFO of its file servers' connections, and reports one whose bytes stay unacknowledged for 2 failure timeouts. A timeout on calls was rejected, since a call may wait for a held group or for the store.

@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 
 from tests.simulation import mutations
+from tests.simulation.files import FileServer
 from tests.simulation.invariants import InvariantError
 from tests.simulation.run import list_counts, run_scenario, run_seeds, select_entries
 from tests.simulation.scenarios import LOSS_COUNTS, Fault, Scenario
@@ -14,6 +15,11 @@ from tests.simulation.world import World
 from tideover.protocol import history
 
 FILES = Scenario(has_shared_files=True, step_count=60)
+LONG_CALL_SETTINGS = {
+    "max_loss_seconds": 50.0,
+    "checkpoint_interval_seconds": 3.0,
+    "step_timeout_seconds": 600.0,
+}
 # The first obstacle begins just before a cut is due. Each lasts for less than half of the bound.
 DELAYED_CUT = Scenario(
     step_count=250,
@@ -91,6 +97,33 @@ def test_call_that_a_peer_never_answers_leads_to_a_rollback():
     world.run()
     assert list_outcomes(world) == ["finished"]
     assert len(list_problems(world, "a file call gets no answer")) == 1
+
+
+def delay_append(monkeypatch, seconds):
+    """Make every execution of group 0's append of line 10 take `seconds`."""
+    serve_append = FileServer._serve_append
+
+    def serve_slowly(server, writer, line):
+        delay = seconds if (writer._instance.group, line) == (0, 10) else 0.0
+        server._call_later(delay, serve_append, server, writer, line)
+
+    monkeypatch.setattr(FileServer, "_serve_append", serve_slowly)
+
+
+def test_long_call_to_a_peer_causes_no_rollback(monkeypatch):
+    """CORE-301."""
+    delay_append(monkeypatch, 22)
+    world = run_scenario(replace(FILES, settings=LONG_CALL_SETTINGS))
+    assert list_outcomes(world) == ["finished"]
+    assert list_counts([world], "rollback_count") == [0]
+
+
+def test_call_to_a_peer_that_is_always_too_long_fails_the_job(monkeypatch):
+    """CORE-301."""
+    delay_append(monkeypatch, 100)
+    message = "could not be saved for 25s, in 3 attempts.* waits for another node"
+    with pytest.raises(InvariantError, match=message):
+        run_scenario(replace(FILES, settings=LONG_CALL_SETTINGS))
 
 
 def test_delayed_cut_keeps_the_bound_and_later_cuts_start_earlier(monkeypatch):

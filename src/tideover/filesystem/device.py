@@ -5,6 +5,7 @@ import dataclasses
 import errno
 import fcntl
 import os
+import time
 from collections.abc import Callable, Coroutine
 from typing import Any
 
@@ -239,6 +240,7 @@ class FuseDevice:
         self, opcode: int, unique: int, request: Request, result: Coroutine[Any, Any, bytes]
     ) -> None:
         is_gated = not request.interrupted and _may_call_peers(request)  # `Locks` has that gate.
+        started_at = time.monotonic()
         while True:
             try:
                 gated = self.gate.run_request(result, request.pid) if is_gated else result
@@ -248,7 +250,7 @@ class FuseDevice:
             if code != REFUSAL_ERRNO:
                 break
             identity = (opcode, request.pid, request.inode, request.body)
-            if not await self.refused_requests.wait_for_retry(*identity):
+            if not await self.refused_requests.wait_for_retry(*identity, started_at):
                 code = errno.EINTR
                 break
             repeated = self.handlers[opcode](request)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import os
+import time
 
 from tideover.filesystem import kernel_protocol as fuse
 from tideover.filesystem.kernel_protocol import Opcode
@@ -11,6 +12,8 @@ from tideover.filesystem.references import CallKind, FileCall
 from tideover.filesystem.waits import Waits
 
 RETRY_SECONDS = 0.1
+# A request that has waited for this time shows an outage, and not a slow store.
+STALL_SECONDS = 2.0
 _NAME_OPCODES = (Opcode.LOOKUP, Opcode.READDIR)
 
 
@@ -20,6 +23,7 @@ class _RefusedRequest:
     tid: int
     inode: int
     body: bytes
+    started_at: float
     is_interrupted: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
 
     def belongs_to(self, call: FileCall) -> bool:
@@ -43,11 +47,14 @@ class RefusedRequests:
     def __init__(self, waits: Waits) -> None:
         self._waits = waits
         self._requests: dict[int, _RefusedRequest] = {}
+        self._restarted_reads: dict[int, FileCall] = {}  # The last one of each thread.
 
-    async def wait_for_retry(self, opcode: int, tid: int, inode: int, body: bytes) -> bool:
+    async def wait_for_retry(
+        self, opcode: int, tid: int, inode: int, body: bytes, started_at: float
+    ) -> bool:
         """Return True when the request is to be repeated, or False if it must fail with EINTR."""
         assert opcode in (Opcode.READ, Opcode.WRITE, Opcode.FALLOCATE, *_NAME_OPCODES), opcode
-        request = _RefusedRequest(opcode, tid, inode, body)
+        request = _RefusedRequest(opcode, tid, inode, body, started_at)
         self._requests[id(request)] = request
         with self._waits.count_wait("store"), contextlib.suppress(TimeoutError):
             async with asyncio.timeout(RETRY_SECONDS):
@@ -56,8 +63,17 @@ class RefusedRequests:
         return not request.is_interrupted.is_set()
 
     def interrupt_call(self, call: FileCall) -> bool:
-        """Fail the refused requests of `call`. Return whether it has any."""
+        """Fail the refused requests of `call`. Return whether it has any.
+
+        A read that exceeds the cache fetches all its bytes again, and would never end if each
+        checkpoint restarted it. So only an outage restarts a read for a second time.
+        """
         requests = [item for item in self._requests.values() if item.belongs_to(call)]
+        if requests and call.kind == CallKind.READ:
+            wait_seconds = time.monotonic() - min(item.started_at for item in requests)
+            if self._restarted_reads.get(call.tid) == call and wait_seconds < STALL_SECONDS:
+                return False
+            self._restarted_reads[call.tid] = call
         for request in requests:
             request.is_interrupted.set()
         return bool(requests)

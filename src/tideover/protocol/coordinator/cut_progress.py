@@ -35,9 +35,9 @@ MAX_COUNTED_TRY_SECONDS = 8.0
 MIN_REPORTED_OBSTACLE_SECONDS = 5.0
 # An obstacle that lasts this share of `max_loss_seconds` would outlast what a pause allows for it.
 LONG_OBSTACLE_SHARE = 0.05
-# The rollbacks for an obstacle that fail the job, if each is within two `max_loss_seconds`.
+# The rollbacks in a row for an obstacle that fail the job.
 MAX_OBSTACLE_ROLLBACKS = 3
-# The failure timeouts for which a cut waits for a call to another file server.
+# A cut waits for a call to another file server for at least this many failure timeouts.
 PEER_WAIT_TIMEOUTS = 4
 
 
@@ -61,7 +61,7 @@ class CutProgress:
     _obstructed_at: float = 0.0
     _obstructed_generation: object = None
     _peer_wait_start: float | None = None
-    # The rollbacks in a row for the program's obstacles, and the time of the last.
+    # The rollbacks in a row for obstacles, and the time of the last.
     _rollback_count: int = 0
     _rolled_back_at: float = -math.inf
     # What the last standing cut followed, and the checkpoint that it became.
@@ -194,7 +194,7 @@ class CutProgress:
         self._obstacle_count, self._obstructed_seconds, self._peer_wait_start = 0, 0.0, None
 
     def _back_off(self, attempt: Attempt, obstacle: str) -> None:
-        """Only an obstacle of the program itself can fail the job."""
+        """A wait for the store never fails the job."""
         now, cause = self._environment.now, attempt.cut.wait_cause
         if self._obstructed_generation != (generation := self._map.header.generation):
             # No cut is tried during a rollback, so the earlier obstacle may have ended meanwhile.
@@ -209,22 +209,41 @@ class CutProgress:
         self._obstacle_count, self._obstructed_at = self._obstacle_count + 1, now
         self._checkpoints.restart_cut(attempt).enter_phase("backoff", now)
         if cause == "peer":
-            self._bound_peer_wait()
+            self._bound_peer_wait(obstacle)
             return
         self._peer_wait_start = None
         if cause is None:
             self._count_obstacle(obstacle, try_seconds)
 
-    def _bound_peer_wait(self) -> None:
-        """A rollback replaces every file server and every connection between them."""
+    def _bound_peer_wait(self, obstacle: str) -> None:
+        """A rollback replaces every file server and every connection between them.
+
+        The call may only be long, so it has as much time as an obstacle of the program.
+        """
         now, parameters = self._environment.now, self._environment.parameters
         if self._peer_wait_start is None:
             self._peer_wait_start = now
-        if now - self._peer_wait_start > PEER_WAIT_TIMEOUTS * parameters.failure_timeout_seconds:
-            self._roll_back("a file call gets no answer from another node")
+        timeout_seconds = max(
+            parameters.max_loss_seconds / 2, PEER_WAIT_TIMEOUTS * parameters.failure_timeout_seconds
+        )
+        if now - self._peer_wait_start <= timeout_seconds:
+            return
+        duration = format_duration(timeout_seconds)
+        self._count_rollback(2 * timeout_seconds)
+        if self._rollback_count < MAX_OBSTACLE_ROLLBACKS:
+            self._roll_back(f"a file call gets no answer from another node within {duration}")
+        else:
+            self._obstacle = f"{obstacle}, in a file call that waits for another node"
+            self._fail_job(f"for {duration}, in {self._rollback_count} attempts")
+
+    def _count_rollback(self, wait_seconds: float) -> None:
+        """One is in a row if it follows the last within `max_loss_seconds` and `wait_seconds`."""
+        now, parameters = self._environment.now, self._environment.parameters
+        is_recent = now - self._rolled_back_at < parameters.max_loss_seconds + wait_seconds
+        self._rollback_count, self._rolled_back_at = is_recent * self._rollback_count + 1, now
 
     def _count_obstacle(self, obstacle: str, try_seconds: float) -> None:
-        now, max_loss_seconds = self._environment.now, self._environment.parameters.max_loss_seconds
+        max_loss_seconds = self._environment.parameters.max_loss_seconds
         was_reported, self._obstacle = bool(self.describe_obstacle()), obstacle
         self._obstructed_seconds += try_seconds
         if not was_reported and (message := self.describe_obstacle()):
@@ -233,8 +252,7 @@ class CutProgress:
         if is_stuck or self._obstructed_seconds > LONG_OBSTACLE_SHARE * max_loss_seconds:
             self._checkpoints.reserve_obstacle_time()
         if is_stuck:
-            is_recent = now - self._rolled_back_at < 2 * max_loss_seconds
-            self._rollback_count, self._rolled_back_at = is_recent * self._rollback_count + 1, now
+            self._count_rollback(max_loss_seconds)
         if self._obstructed_seconds > max_loss_seconds / 2:
             self._fail_job(f"for {format_duration(max_loss_seconds / 2)}, half of --max-loss")
         elif is_stuck and self._rollback_count >= MAX_OBSTACLE_ROLLBACKS:
