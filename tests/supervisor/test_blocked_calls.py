@@ -39,7 +39,8 @@ def test_waiting_thread_is_blocked_only_without_a_wake_source(activity, wake_sou
         try:
             wait_until(lambda: list_thread_states([pid])[0].activity == activity, "the wait")
             mpi = SimpleNamespace(describe_threads=lambda _: (pid, set()), list_pids=lambda: [pid])
-            calls = BlockedCalls(mpi, lambda: [pid, *(c.pid for c in children)], events.append)
+            pids = [pid, *(child.pid for child in children)]
+            calls = BlockedCalls(mpi, lambda: pids, lambda _: wake_source == "alarm", events.append)
 
             def update_calls():
                 calls.set_call(0, "MPI_Recv")

@@ -1,5 +1,7 @@
 """Each program waits in MPI for longer than a diagnosis takes, goes on, and then deadlocks."""
 
+import subprocess
+
 import pytest
 
 from tests.supervisor.test_cuts import add_program, read_tail
@@ -20,6 +22,13 @@ if world.rank:
     world.send(None, 0)
 else:
     world.recv()
+""",
+    "handler without a timer": """
+signal.signal(signal.SIGALRM, print)
+signal.alarm(10**6)
+signal.setitimer(signal.ITIMER_REAL, 0)
+threading.Thread(target=threading.Event().wait, daemon=True).start()
+pass_gate()
 """,
     "generalized request": """
 if world.rank:
@@ -50,3 +59,25 @@ def test_only_the_real_deadlock_is_diagnosed(sandbox_job, name):
     assert job.launcher.wait() == 1
     assert job.launcher.stdout == "done\n" * 2
     assert "deadlock: no rank can continue" in job.launcher.stderr
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_wait_for_a_child_that_only_an_alarm_ends_is_no_deadlock(sandbox_job, is_restored):
+    source = """
+if not (pid := os.fork()):
+    signal.alarm(10**6)
+    os.read(os.pipe()[0], 1)
+threading.Thread(target=lambda: (os.waitpid(pid, 0), world.send(None, 0))).start()
+pass_gate()
+world.recv()
+"""
+    add_program(sandbox_job, PREAMBLE + source)
+    job = sandbox_job.job
+    sandbox_job.start(1, 1, "--failure-timeout", "3s", "--max-loss", "1h", "model.py")
+    sandbox_job.advance_to_gate(0)
+    if is_restored:
+        sandbox_job.commit()
+        sandbox_job.kill(0)
+    sandbox_job.gates.release()
+    with pytest.raises(subprocess.TimeoutExpired):  # A diagnosis takes 2 failure timeouts.
+        job.launcher.process.wait(12)

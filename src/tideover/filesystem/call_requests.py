@@ -51,6 +51,8 @@ class CallRequests:
                 await self.context.device.gate.run_request(
                     self.caches.prepare_cached_reads(inode, is_copy=is_copy)
                 )
+            case Command.BEGIN_DESCRIPTION_WAIT:
+                self.locks.announce_description_wait(tid)
             case _:
                 raise_errno(errno.EINVAL)
         return False
@@ -61,4 +63,4 @@ class CallRequests:
         if (lock_type := _LOCK_TYPES.get(operation & ~fcntl.LOCK_NB)) is None:
             raise_errno(errno.EINVAL)
         lock = Lock(True, handle, lock_type, 0, MAX_LOCK_OFFSET, 0, handle)
-        await self.locks.acquire_lock(request.inode, lock, request.interrupted)
+        await self.locks.acquire_lock(request.inode, lock, request.pid, request.interrupted)

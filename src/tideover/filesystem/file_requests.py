@@ -245,7 +245,7 @@ class FileRequests:
 
     async def _handle_setlk(self, request: Request) -> bytes:
         lock = self._unpack_lock(request)
-        await self.locks.acquire_lock(request.inode, lock, request.interrupted)
+        await self.locks.acquire_lock(request.inode, lock, request.pid, request.interrupted)
         return b""
 
     async def _handle_ioctl(self, request: Request) -> bytes:

@@ -9,12 +9,15 @@ import asyncio
 import contextlib
 import errno
 import fcntl
+import itertools
+import time
 from collections.abc import Callable
 
 import msgspec
 
 from tideover.filesystem.concurrency import KeyedMutexes
 from tideover.filesystem.context import ServerContext
+from tideover.filesystem.lock_cycles import Owner, WaitId, closes_cycle
 from tideover.filesystem.peers import remote
 from tideover.filesystem.records import raise_errno
 from tideover.filesystem.tables import Table
@@ -75,6 +78,9 @@ class Locks:
             "locks", int, dict[int, list[Lock]]
         )
         self._mutexes = KeyedMutexes()
+        self._waits: dict[WaitId, tuple[int, Lock]] = {}  # For POSIX locks, with the inode.
+        self._wait_serials = itertools.count()
+        self._description_tids: set[int] = set()
         context.peers.register_service(self)
 
     # On the holder.
@@ -88,17 +94,34 @@ class Locks:
     async def find_conflict(self, inode: int, request: Lock) -> Lock | None:
         placement = self._context.placement
         home = placement.get_home(inode)
-        return await self._call(home, self.arbitrate, inode, placement.group, request, False)
+        found = await self._call(home, self.arbitrate, inode, placement.group, request, False)
+        if found is None:
+            return None
+        # Another group's process id has no meaning in the caller's namespace.
+        holder, lock = found
+        return lock if holder == placement.group else msgspec.structs.replace(lock, pid=0)
+
+    def announce_description_wait(self, tid: int) -> None:
+        """The next wait of thread `tid` is F_OFD_SETLKW, which FUSE sends like F_SETLKW."""
+        self._description_tids.add(tid)
 
     async def acquire_lock(
-        self, inode: int, request: Lock, interrupted: asyncio.Event | None
+        self, inode: int, request: Lock, tid: int, interrupted: asyncio.Event | None
     ) -> None:
         """At a conflict, wait until `interrupted` is set, or fail at once if that is None."""
         if interrupted is None:
             if not await self.set_lock(inode, request):
                 raise_errno(errno.EAGAIN)
-        elif not await self.wait_for_lock(inode, request, interrupted):
-            raise_errno(errno.EINTR)
+            return
+        wait_id = WaitId(time.time_ns(), self._context.placement.group, next(self._wait_serials))
+        # As in Linux, only the locks of processes are checked for cycles.
+        if not request.is_flock and tid not in self._description_tids:
+            self._waits[wait_id] = inode, request
+        self._description_tids.discard(tid)
+        try:
+            await self._wait_for_lock(wait_id, inode, request, interrupted)
+        finally:
+            self._waits.pop(wait_id, None)
 
     async def set_lock(self, inode: int, request: Lock) -> bool:
         """Take, change or release a lock. Return False if another one conflicts."""
@@ -120,16 +143,32 @@ class Locks:
             return False
         return not await self._call(home, self.arbitrate, inode, placement.group, request, True)
 
-    async def wait_for_lock(self, inode: int, request: Lock, interrupted: asyncio.Event) -> bool:
-        """Return False if `interrupted` is set first. A waiter has no state to save."""
-        delay_seconds = _MIN_POLL_SECONDS
-        while not await self._context.device.gate.run_request(self.set_lock(inode, request)):
+    async def _wait_for_lock(
+        self, wait_id: WaitId, inode: int, request: Lock, interrupted: asyncio.Event
+    ) -> None:
+        """A waiter has no state to save: a freeze interrupts its call, which then starts again."""
+        delay_seconds, gate = _MIN_POLL_SECONDS, self._context.device.gate
+        while not await gate.run_request(self.set_lock(inode, request)):
+            if wait_id in self._waits and self._holds_lock(request.owner):
+                owner = wait_id.group, request.owner
+                if await gate.run_request(closes_cycle(wait_id, owner, self._find_blocker)):
+                    raise_errno(errno.EDEADLK)
             with contextlib.suppress(asyncio.TimeoutError):
                 await asyncio.wait_for(interrupted.wait(), delay_seconds)
             if interrupted.is_set():
-                return False
+                raise_errno(errno.EINTR)
             delay_seconds = min(2 * delay_seconds, _MAX_POLL_SECONDS)
-        return True
+
+    def _holds_lock(self, owner: int) -> bool:
+        return any(lock.owner == owner for locks in self._held.values() for lock in locks)
+
+    async def _find_blocker(self, owner: Owner) -> tuple[WaitId, Owner] | None:
+        if (wait := await self._call(owner[0], self.find_wait, owner[1])) is None:
+            return None
+        wait_id, inode, request = wait
+        home = self._context.placement.get_home(inode)
+        found = await self._call(home, self.arbitrate, inode, owner[0], request, False)
+        return found and (wait_id, (found[0], found[1].owner))
 
     def release_locks(self, inode: int, is_released: Callable[[Lock], bool]) -> None:
         self._store_locks(inode, [lock for lock in self.get_locks(inode) if not is_released(lock)])
@@ -138,6 +177,14 @@ class Locks:
     async def list_held_locks(self, inode: int) -> list[Lock]:
         self._context.device.read_requests()  # `close` does not wait for its RELEASE.
         return self.get_locks(inode)
+
+    @remote
+    async def find_wait(self, owner: int) -> tuple[WaitId, int, Lock] | None:
+        """Return the newest wait of `owner`, with its inode and its request."""
+        waits = reversed(self._waits.items())
+        return next(
+            ((key, inode, lock) for key, (inode, lock) in waits if lock.owner == owner), None
+        )
 
     @remote
     async def install_lock(self, inode: int, request: Lock) -> list[Lock]:
@@ -155,17 +202,15 @@ class Locks:
     @remote
     async def arbitrate(
         self, inode: int, group: int, request: Lock, is_acquisition: bool
-    ) -> Lock | None:
-        """Return a lock that conflicts with `request`. Without one, an acquisition takes effect."""
+    ) -> tuple[int, Lock] | None:
+        """Return a conflicting lock and its group. Without one, an acquisition takes effect."""
         async with self._mutexes.hold(inode):
             for holder, locks in list(self._copies.get(inode, {}).items()):
                 if _find_conflict(locks, request, holder == group):
                     locks = await self._call(holder, self.list_held_locks, inode)
                     self._store_copy(inode, holder, locks)
                     if conflict := _find_conflict(locks, request, holder == group):
-                        # Another group's process id has no meaning in the caller's namespace.
-                        pid = conflict.pid if holder == group else 0
-                        return msgspec.structs.replace(conflict, pid=pid)
+                        return holder, conflict
             if is_acquisition:
                 locks = await self._call(group, self.install_lock, inode, request)
                 self._store_copy(inode, group, locks)

@@ -116,6 +116,7 @@ def restore_timers(
     for which, value in zip(INTERVAL_TIMERS, interval_timers, strict=True):
         batch.add_call(Call.SETITIMER, which, value, 0)
     leader.run_batch(batch)
+    process.trees.alarms.record_value(process.pid, interval_timers[0])
 
 
 def _skip_identifiers(process: StoppedProcess, identifiers: range) -> None:

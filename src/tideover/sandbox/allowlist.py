@@ -260,6 +260,8 @@ def _create_argument_rules() -> dict[int, Rule]:
         Call.LSEEK: Rule(ALLOW, _match_values(2, (os.SEEK_END,), _OBSERVE)),
         Call.MMAP: Rule(_OBSERVE, (Case(3, Comparison.HAS_ANY_BIT, _UNOBSERVED_MAP_FLAGS, ALLOW),)),
         Call.CLOCK_NANOSLEEP: Rule(ALLOW, _CPU_CLOCK_CASES),
+        **dict.fromkeys(_parse_calls("alarm"), Rule(_OBSERVE)),
+        Call.SETITIMER: Rule(ALLOW, _match_values(0, (signal.ITIMER_REAL,), _OBSERVE)),
         Call.TIMER_SETTIME: Rule(
             ALLOW, (Case(1, Comparison.HAS_ANY_BIT, _TIMER_ABSTIME, _OBSERVE),)
         ),

@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from tideover.mpi.service import MpiService
 from tideover.supervisor import messages
-from tideover.supervisor.idle_threads import ThreadState, list_thread_states, may_get_timer_signal
+from tideover.supervisor.idle_threads import ThreadState, has_posix_timer, list_thread_states
 
 THREAD_CHECK_SECONDS = 0.5
 SECOND_CHECK_SECONDS = 0.02
@@ -23,11 +23,13 @@ class BlockedCalls:
         self,
         mpi: MpiService,
         list_pids: Callable[[], list[int]],
+        is_alarm_armed: Callable[[int], bool],
         send: Callable[[messages.Event], None],
     ) -> None:
         """`list_pids` returns all processes of the group's ranks."""
         self.due_time = math.inf
         self._mpi, self._list_pids, self._send = mpi, list_pids, send
+        self._is_alarm_armed = is_alarm_armed
         self._idle_states: dict[int, list[ThreadState]] = {}  # By rank, at its last check.
         self._descriptions: dict[int, str] = {}
         self._reported_ranks: set[int] = set()
@@ -69,7 +71,8 @@ class BlockedCalls:
                 return True
             if any(state.activity == "active" for state in states):
                 return False
-            if any(map(may_get_timer_signal, pids := self._list_pids())):
+            pids = self._list_pids()
+            if any(map(self._is_alarm_armed, pids)) or any(map(has_posix_timer, pids)):
                 return False
             states += list_thread_states(sorted({*pids} - {*self._mpi.list_pids()}))
         except OSError:

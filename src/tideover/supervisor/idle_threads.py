@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import signal
 import struct
 from collections.abc import Container, Iterable
 from typing import Literal, NamedTuple
@@ -47,11 +46,9 @@ def list_thread_states(
     return states
 
 
-def may_get_timer_signal(pid: int) -> bool:
-    """procfs does not show the timer of alarm(2), so a handler of SIGALRM stands for it."""
-    handled_signals = int(procfs.read_status(pid)["SigCgt"], 16)
-    has_alarm_handler = bool(handled_signals & 1 << signal.SIGALRM - 1)
-    return has_alarm_handler or bool(procfs.read_file(f"/proc/{pid}/timers"))
+def has_posix_timer(pid: int) -> bool:
+    """procfs does not show whether it is armed."""
+    return bool(procfs.read_file(f"/proc/{pid}/timers"))
 
 
 def _read_activity(pid: int, tid: int) -> Activity:

@@ -65,7 +65,9 @@ class Supervisor:
         self._mpi = MpiService(mpi_settings, self, arenas)
         self._trees = RankTrees(settings, state, sandbox, self._mpi, self._words, self._send)
         self._cut = GroupCut(settings, self._trees, self._mpi, self._words, self._send)
-        self._blocked_calls = BlockedCalls(self._mpi, self._tracer.list_pids, self._send)
+        self._blocked_calls = BlockedCalls(
+            self._mpi, self._tracer.list_pids, self._tracer.alarms.is_armed, self._send
+        )
         self._shadow = GroupShadow(sandbox, self._trees, self._mpi, self._send)
         self._link_pause = LinkPause(self._trees, self._mpi, self._send)
         self._reported_ranks: set[int] = set()

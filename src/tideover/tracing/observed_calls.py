@@ -11,6 +11,7 @@ import msgspec
 from tideover.errors import CorruptDataError
 from tideover.support.libc import Call, read_memory, write_memory
 from tideover.tracing import arch, file_calls, kills, memory_locks, ptrace, shared_calls, waits
+from tideover.tracing.alarms import ALARM_CALLS
 from tideover.tracing.arch import Registers
 from tideover.tracing.cpu_clocks import CpuClocks, CpuTimes
 from tideover.tracing.file_identities import (
@@ -92,6 +93,7 @@ class ObservedCalls:
     def forget_thread(self, tid: int) -> None:
         self.clocks.forget_thread(tid)
         self._trees.signals.forget_process(tid)
+        self._trees.alarms.forget_process(tid)
         self.killed_pids.discard(tid)
 
     def record_kill(self, target: int | None) -> None:
@@ -120,6 +122,8 @@ class ObservedCalls:
             tracee.exit_handler = functools.partial(shared_calls.check_rename, tid)
         elif number == Call.FLOCK:
             shared_calls.redirect_directory_lock(tracee, registers)
+        elif number in ALARM_CALLS:
+            self._trees.alarms.record_call(pid, tid, registers)
         elif number == Call.GETCWD:
             shared_calls.redirect_path_query(tracee, registers)
         elif number in file_calls.WRITING_CALLS:

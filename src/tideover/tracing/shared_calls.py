@@ -92,6 +92,10 @@ def prepare_sized_call(tid: int, registers: Registers) -> int | None:
     number = registers.call_number
     with contextlib.suppress(OSError):  # The call itself fails then.
         if number == Call.FCNTL:
+            is_description_wait = registers.get_int_argument(1) == fcntl.F_OFD_SETLKW
+            path = b"/proc/%d/fd/%d" % (tid, registers.get_int_argument(0))
+            if is_description_wait and _find_inode(path, stat.S_IFREG):
+                send_command(Command.BEGIN_DESCRIPTION_WAIT, tid)
             whence = read_memory(tid, registers.arguments[2] + 2, 2)  # Of struct flock.
             if int.from_bytes(whence, "little") != os.SEEK_END:
                 return None

@@ -6,13 +6,14 @@ import os
 import signal
 import struct
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from tideover.errors import ProgramError, RetryError
 from tideover.paging.library import read_library_code
 from tideover.support import libc, procfs
 from tideover.support.libc import PAGE_SIZE, Call
 from tideover.tracing import arch, ptrace
+from tideover.tracing.alarms import Alarms
 from tideover.tracing.batch import (
     CONTROL_ADDRESSES,
     DATA_ADDRESS,
@@ -52,6 +53,7 @@ class TracedTrees:
     signals: SignalFilter
     tracees: dict[int, Tracee]
     processes: "dict[int, StoppedProcess]"
+    alarms: Alarms = field(default_factory=Alarms)
 
 
 class StoppedThread:

@@ -91,6 +91,7 @@ class Tracer:
         self._interruptible = InterruptibleCalls(self._trees, thread_filter)
         self._fault_actions = FaultActions(self._statuses)
         self.layout_stack_limits: dict[int, int] = {}
+        self.alarms = self._trees.alarms
         self.clock_cookie = self._calls.clocks.cookie
         self.affinities = HiddenAffinities(self._tracees)
         self._events: list[TracerEvent] = []
