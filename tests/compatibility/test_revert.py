@@ -29,6 +29,15 @@ def test_each_release_finishes_a_reverted_job(released, release):
     job.run_command("check")
 
 
+def test_release_finishes_a_reverted_model_with_removed_options(released):
+    released.select_model("c9594b4c", "MARKERS")
+    expected = released.run_reference()
+    released.stop_release()
+    released.stop_upgraded_job(migrate_options=())
+    launcher = released.resume(migrate_options=["--finish", "--release", released.executable])
+    released.job.assert_output(launcher, expected)
+
+
 def test_failure_leaves_the_upgraded_job_as_it_was(released):
     released.select_script("c9594b4c", **SECTIONS)
     expected = released.run_reference()
