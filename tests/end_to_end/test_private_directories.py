@@ -86,9 +86,26 @@ def test_link_leads_to_the_hosts_shared_memory(job, staged_directory):
     assert job.read_output() == {"result": b"staged"}
 
 
-@pytest.mark.xfail(strict=True, reason="FILE-201: the path /dev/shm/NAME is the ranks' own")
-def test_path_leads_to_the_hosts_shared_memory(job, staged_directory):
+def test_shared_memory_itself_may_be_the_tmpdir(job, staged_directory):
+    name = staged_directory.name
+    script = f"cd $TMPDIR; cp {name}/input {name}.a; cd $OLDPWD; {WAIT_FOR_INBOX}"
+    script += f"; mkdir $TMPDIR/{name}.b; cp /dev/shm/{name}.a $TMPDIR/{name}.b/c"
+    stop_and_resume(job, script, {"TMPDIR": "/dev/shm"}, {})
+    assert read_temporary_files(job) == {
+        f"0{staged_directory}{suffix}": b"staged" for suffix in (".a", ".b/c")
+    }
+
+
+def test_argument_leads_to_the_hosts_shared_memory(job, staged_directory):
     job.start(*OPTIONS, "cp", staged_directory / "input", "result")
+    job.finish()
+    assert job.read_output() == {"result": b"staged"}
+
+
+@pytest.mark.xfail(strict=True, reason="FILE-201: a path that only a file names is the ranks' own")
+def test_path_in_a_file_leads_to_the_hosts_shared_memory(job, staged_directory):
+    (job.directory / "paths").write_text(str(staged_directory / "input"))
+    job.start(*OPTIONS, "sh", "-ec", "cp $(cat paths) result")
     job.finish()
 
 

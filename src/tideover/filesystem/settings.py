@@ -33,6 +33,7 @@ class FileServerSettings(msgspec.Struct, frozen=True, kw_only=True):
     unpublished_directories: tuple[str, ...] = ()  # Shared, but absent from `output/`.
     private_directories: tuple[str, ...] = ()
     cache_directories: tuple[str, ...] = ()  # The private ones that are not stored at the finish.
+    shared_memory_directories: tuple[str, ...] = ()  # Those in /dev/shm that a variable names.
     read_only_directories: tuple[str, ...] = ()  # Includes every mount point of the sandbox.
     hidden_paths: tuple[str, ...] = ()
     home_directory: str | None = None

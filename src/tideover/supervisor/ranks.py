@@ -20,6 +20,7 @@ from tideover.supervisor import messages
 from tideover.supervisor.binding import CoreBinding
 from tideover.supervisor.phases import wrap_command
 from tideover.supervisor.pieces import GroupReader, GroupState, GroupWriter
+from tideover.supervisor.shared_memory_files import link_host_entries, move_temporary_files
 from tideover.supervisor.stdin import StdinPipe
 from tideover.supervisor.streams import RankStreams
 from tideover.supervisor.words import StepWords
@@ -103,6 +104,10 @@ class RankTrees:
         inherited_variables = {
             os.fsdecode(name): os.fsdecode(value) for name, value in settings.environment.items()
         }
+        texts = [settings.pre_command, settings.post_command, *inherited_variables.values()]
+        for command in settings.commands:
+            texts += (*command.words, *command.variables.values())
+        link_host_entries(settings.files, texts)
         for index, streams in enumerate(self.streams):
             rank, command = settings.first_rank + index, settings.commands[index]
             variables = self._mpi.get_environment(rank) | _create_launcher_variables(
@@ -119,6 +124,12 @@ class RankTrees:
                 (stdin, streams.stdout.write_descriptor, streams.stderr.write_descriptor),
             )
             os.close(stdin)
+
+    def complete_output(self) -> None:
+        """Pass on what the ranks have left, once no process runs."""
+        for streams in self.streams:
+            streams.end_line()
+        move_temporary_files(self._settings.files)
 
     def restore(self, reader: GroupReader, request_pages: PageRequest | None) -> None:
         """Recreate the trees of a checkpoint. They stay frozen."""

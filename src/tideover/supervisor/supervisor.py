@@ -234,8 +234,7 @@ class Supervisor:
         if new_ranks and len(ranks) == len(trees.root_pids):
             if trees.has_ended:
                 self._check_commands()
-                for streams in trees.streams:
-                    streams.end_line()
+                trees.complete_output()
             else:
                 new_ranks.pop()
         for rank in new_ranks:

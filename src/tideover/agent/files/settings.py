@@ -5,6 +5,7 @@ import os
 from collections.abc import Mapping
 
 from tideover.agent.settings import NodeSettings
+from tideover.filesystem.references import UNCOVERED_ROOT
 from tideover.filesystem.settings import (
     IMPORT_DIRECTORY,
     OUTPUT_DIRECTORY,
@@ -13,7 +14,6 @@ from tideover.filesystem.settings import (
     FileServerSettings,
 )
 from tideover.sandbox.settings import is_below_any, list_read_only_directories
-from tideover.tracing.file_calls import UNCOVERED_ROOT
 
 # The rest is for the piece cache, and for the server of a standby.
 DISK_SHARE = 0.25
@@ -23,15 +23,6 @@ UNSTORED_TIME_SHARE = 1 / 6
 ASSUMED_LINK_BYTES_PER_SECOND = 125e6
 MIN_UNSTORED_BYTES = 4 << 20
 PRIVATE_DIRECTORY_VARIABLES = ("TMPDIR", "XDG_CACHE_HOME", "NUMBA_CACHE_DIR", "MPLCONFIGDIR")
-
-
-def redirect_private_directories(variables: Mapping[str, str]) -> dict[str, str]:
-    """Return `variables`, with directories in the host's /dev/shm named as the ranks reach them."""
-    return dict(variables) | {
-        name: UNCOVERED_ROOT + path
-        for name, path in _find_named_directories(variables).items()
-        if is_below_any(path, {SHARED_MEMORY_DIRECTORY})
-    }
 
 
 def _find_named_directories(variables: Mapping[str, str]) -> dict[str, str]:
@@ -60,9 +51,10 @@ def create_server_settings(settings: NodeSettings, job_id: str, group: int) -> F
     private_directories = {*map(os.path.realpath, ("/tmp", "/var/tmp")), SHARED_MEMORY_DIRECTORY}
     private_directories.update(_list_linked_directories(home_directory, shared_directories))
     cache_directories = {os.path.join(home_directory, ".cache")}
+    named_paths: set[str] = set()
     for variables in (os.environ, *(item.variables for item in program.list_commands())):
         named_directories = _find_named_directories(variables)
-        private_directories.update(named_directories.values())
+        named_paths.update(named_directories.values())
         cache_directories -= {named_directories.get("TMPDIR", "")}
     seconds = UNSTORED_TIME_SHARE * min(
         settings.notice_seconds, settings.parameters.max_loss_seconds
@@ -77,7 +69,10 @@ def create_server_settings(settings: NodeSettings, job_id: str, group: int) -> F
         output_directory=OUTPUT_DIRECTORY,
         unpublished_directories=(IMPORT_DIRECTORY, PHASE_DIRECTORY),
         work_directory=os.path.realpath(settings.work_directory),
-        private_directories=tuple(sorted(private_directories)),
+        private_directories=tuple(sorted(private_directories | named_paths)),
+        shared_memory_directories=tuple(
+            path for path in sorted(named_paths) if is_below_any(path, {SHARED_MEMORY_DIRECTORY})
+        ),
         cache_directories=tuple(sorted(cache_directories)),
         read_only_directories=list_read_only_directories(),
         hidden_paths=settings.hidden_paths,

@@ -3,10 +3,7 @@
 import os
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from tideover.agent.context import NodeContext
-from tideover.agent.files.settings import redirect_private_directories
 from tideover.agent.sandboxes.step_limit import LIMIT_OFFSET, get_step_offset
 from tideover.agent.settings import NodeSettings
 from tideover.agent.startup.cpu_features import VIRTUAL_KEY
@@ -22,18 +19,13 @@ def create_group_settings(
     """`mount_directory` need not exist."""
     program, parameters = context.settings.program, context.settings.parameters
     ranks = parameters.list_ranks(group)
-    variables = redirect_private_directories(os.environ)
-    environment = create_rank_environment(variables, program.passed_variables)
-    commands = [program.select_command(rank, parameters.rank_count) for rank in ranks]
+    environment = create_rank_environment(os.environ, program.passed_variables)
     return GroupSettings(
         job_id=context.job_id,
         group=group,
         group_size=parameters.group_size,
         rank_count=parameters.rank_count,
-        commands=tuple(
-            replace(item, variables=redirect_private_directories(item.variables))
-            for item in commands
-        ),
+        commands=tuple(program.select_command(rank, parameters.rank_count) for rank in ranks),
         pre_command=program.pre_command,
         post_command=program.post_command,
         environment={os.fsencode(name): os.fsencode(value) for name, value in environment.items()},
