@@ -121,13 +121,15 @@ def test_write_back_keeps_a_time_that_was_set_after_the_mapped_write(job, path):
     assert job[0].run("mapping.flush(); os.stat(path).st_mtime") == 1000
 
 
-@pytest.mark.parametrize("group", [0, 1])
-def test_time_of_a_mapped_write_does_not_depend_on_its_write_back(job, group):
-    job[0].run("Path('f').write_bytes(bytes(4096)); os.utime('f', (1000, 1000))")
-    job[0].run("mapping = mmap.mmap(os.open('f', os.O_RDWR), 0); mapping[0] = 1")
-    time_ns = job[group].run("os.stat('f').st_mtime_ns")
+@pytest.mark.parametrize(("group", "path"), [(0, "f"), (1, "f"), (0, "../private")])
+def test_time_of_a_mapped_write_does_not_depend_on_its_write_back(job, group, path):
+    job[0].run("Path(path).write_bytes(bytes(4096)); os.utime(path, (1000, 1000))", path=path)
+    job[0].run(f"{CONTROL_IMPORT}\nf = os.open(path, os.O_RDWR)")
+    job[0].run("send_command(Command.PREPARE_MAPPING, os.getpid(), os.fstat(f).st_ino)")
+    job[0].run("mapping = mmap.mmap(f, 0); mapping[0] = 1")
+    time_ns = job[group].run("os.stat(path).st_mtime_ns", path=path)
     job[0].run("mapping.flush()")
-    assert job[group].run("os.stat('f').st_mtime_ns") == time_ns != 1000 * 10**9
+    assert job[group].run("os.stat(path).st_mtime_ns") == time_ns != 1000 * 10**9
 
 
 @pytest.mark.xfail(strict=True, reason="KB-15: the kernel adds the count to its own stale size")

@@ -11,7 +11,7 @@ from tideover.filesystem.context import ServerContext
 from tideover.filesystem.device import Request
 from tideover.filesystem.locks import Lock, Locks
 from tideover.filesystem.page_caches import PageCaches
-from tideover.filesystem.records import raise_errno
+from tideover.filesystem.records import is_private, raise_errno
 from tideover.filesystem.references import MAX_LOCK_OFFSET
 from tideover.filesystem.rename_races import RenameRaces
 
@@ -46,6 +46,8 @@ class CallRequests:
                 self.appends.begin_append(tid, inode, byte_count)
             case Command.END_APPEND:
                 await self.appends.end_append(tid)
+            case Command.PREPARE_MAPPING if is_private(inode):
+                await self.caches.prepare_private_mapping(inode)
             case Command.PREPARE_MAPPING | Command.PREPARE_COPY:
                 is_copy = command == Command.PREPARE_COPY
                 await self.context.device.gate.run_request(

@@ -153,7 +153,9 @@ class FileData:
 
     async def get_attributes(self, inode: int, *, needs_mtime: bool = False) -> Attributes:
         """With `needs_mtime`, no earlier write through a mapping changes the times afterwards."""
-        home = self._context.placement.get_home(inode)
+        home, session = self._context.placement.get_home(inode), self._context.kernel[inode].session
+        if is_private(inode) and needs_mtime and session and session.has_mapping:
+            await self._context.device.invalidate_pages(inode, 0, 0)
         return await self._call(home, self.read_attributes, inode, needs_mtime)
 
     async def set_attributes(self, inode: int, change: AttributeChange) -> Attributes:

@@ -123,7 +123,10 @@ class NameRequests:
         return mask << 6 & ~self._kernel[inode].attributes.mode
 
     def _get_timeout(self, inode: int) -> int:
-        return _UNLIMITED_SECONDS if is_private(inode) and not self._context.is_restoring else 0
+        if not is_private(inode) or self._context.is_restoring:
+            return 0
+        session = self._kernel[inode].session  # A mapping changes the times without a request.
+        return 0 if session and session.has_mapping else _UNLIMITED_SECONDS
 
     async def _refresh_attributes(self, inode: int, *, needs_mtime: bool = False) -> Attributes:
         known = self._kernel[inode]

@@ -28,6 +28,8 @@ from tideover.filesystem.peers import remote
 from tideover.filesystem.records import MAX_FILE_BYTES, is_private
 from tideover.filesystem.tables import Table
 
+_ONLY_ATTRIBUTES = -1  # As the offset of an invalidation.
+
 
 class _Registration(msgspec.Struct, array_like=True):
     """A session as its home knows it. It may have ended, which the next call to it reveals."""
@@ -95,6 +97,13 @@ class PageCaches:
         )
         if is_stale or not is_copy:  # The first access of a mapping must send a request.
             await self._context.device.invalidate_pages(inode, 0, 0)
+
+    async def prepare_private_mapping(self, inode: int) -> None:
+        """Call before a shared mapping of a private file. Then each `stat` sends a request."""
+        known = self._context.kernel.find_inode(inode)
+        if known and known.session and known.session.is_writable and not known.session.has_mapping:
+            known.session.has_mapping = True
+            await self._context.device.invalidate_pages(inode, _ONLY_ATTRIBUTES, 0)
 
     async def register_read(self, inode: int, session: CacheSession) -> None:
         """Call before the kernel caches pages of `inode`."""

@@ -7,6 +7,7 @@ import contextlib
 import errno
 import fcntl
 import functools
+import mmap
 import os
 import re
 import stat
@@ -101,7 +102,9 @@ def prepare_sized_call(tid: int, registers: Registers) -> int | None:
                 return None
         elif number not in (Call.LSEEK, Call.IOCTL):
             descriptor = registers.get_int_argument(file_calls.SIZED_CALLS[number])
-            if inode := _find_shared_file(tid, descriptor):
+            inode = _find_inode(b"/proc/%d/fd/%d" % (tid, descriptor), stat.S_IFREG)
+            is_shared_mapping = number == Call.MMAP and registers.arguments[3] & mmap.MAP_SHARED
+            if inode and (is_shared_mapping or not is_private(inode)):
                 command = Command.PREPARE_MAPPING if number == Call.MMAP else Command.PREPARE_COPY
                 send_command(command, tid, inode)
     return file_calls.refresh_size(tid, registers)

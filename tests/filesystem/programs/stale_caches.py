@@ -12,6 +12,7 @@ import shutil
 import signal
 import struct
 import sys
+import tempfile
 import termios
 import threading
 from pathlib import Path
@@ -94,6 +95,17 @@ def copy_mapped_file():
         run_on(1, shutil.copyfile, "state", f"copy_{index}")
 
 
+def read_time_of_mapped_file():
+    with tempfile.TemporaryFile() as file:
+        file.truncate(4)
+        os.utime(file.fileno(), (1000, 1000))
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[0] = 1
+            time_ns = os.fstat(file.fileno()).st_mtime_ns
+            mapping.flush()
+            results.append(f"keeps time: {os.fstat(file.fileno()).st_mtime_ns == time_ns}")
+
+
 def wait_for_directory_lock():
     """A handler without SA_RESTART ends the wait, and a close releases the lock."""
     descriptor = os.open(root, os.O_RDONLY)
@@ -153,6 +165,7 @@ else:
     use_size_in_calls()
     map_empty_file()
     copy_mapped_file()
+    read_time_of_mapped_file()
     wait_for_directory_lock()
     move_working_directory()
 (root / f"results_{comm.rank}").write_text("\n".join(results))
