@@ -6,6 +6,7 @@ import struct
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+from tideover.sandbox.accounts import list_missing_entries
 from tideover.sandbox.settings import (
     RUNTIME_DIRECTORY,
     SPECIAL_DIRECTORIES,
@@ -94,8 +95,14 @@ def build_root(settings: SandboxSettings, has_fuse_root: bool) -> None:
         _set_read_only(root + path)
     _mount("tmpfs", root + RUNTIME_DIRECTORY, _MS_NOSUID | _MS_NODEV, "mode=755")
     _mount("tmpfs", root + "/dev", _MS_NOSUID, "mode=755")
-    if is_from_host(hosts_path := os.path.realpath("/etc/hosts")):
-        _add_hostname(root, hosts_path, settings.hostname)
+    # The sandbox's name resolves, as a node's own name does.
+    added_lines = {
+        "/etc/hosts": f"127.0.0.1 {settings.hostname}\n".encode(),
+        **list_missing_entries(),
+    }
+    for path, lines in added_lines.items():
+        if is_from_host(path := os.path.realpath(path)) and os.path.isfile(root + path):
+            _cover_file(root, path, Path(path).read_bytes() + b"\n" + lines)
     if uncovered_root is not None:
         os.makedirs(root + UNCOVERED_ROOT)
         os.chmod(root + os.path.dirname(UNCOVERED_ROOT), 0o111)  # No walk of /dev enters it.
@@ -133,13 +140,6 @@ def _copy_directory(directory: str, root: str, hidden_paths: Iterable[str]) -> N
 def _scan_directory(directory: str) -> Iterator[os.DirEntry[str]]:
     with contextlib.suppress(PermissionError), os.scandir(directory) as entries:
         yield from entries
-
-
-def _add_hostname(root: str, hosts_path: str, hostname: str) -> None:
-    """Make `hostname` resolve, as a node's own name does."""
-    if os.path.isfile(root + hosts_path):
-        data = Path(hosts_path).read_bytes() + f"\n127.0.0.1 {hostname}\n".encode()
-        _cover_file(root, hosts_path, data)
 
 
 def _cover_file(root: str, path: str, data: bytes) -> None:
