@@ -108,6 +108,9 @@ class Group:
     def save_metadata(self, references, is_evidence=False):
         return self._tables.save()
 
+    def write_back_mappings(self, report_written):
+        report_written()
+
     def add_file(self, path, size, mode=stat.S_IFREG, **fields):
         """Return the inode of a new file. A relative `path` is in the launch directory."""
         directory, name = os.path.split(os.fsencode(self.job.launch_directory / path))
@@ -185,6 +188,7 @@ class Job:
             record=self.entries.append,
             save_events=None,
             wait_for_lines=None,
+            save_lines=None,
             outbound=TokenBucket(None),
             inbound=TokenBucket(None),
         )

@@ -1,4 +1,5 @@
 import itertools
+import tempfile
 import time
 import types
 
@@ -92,7 +93,7 @@ def test_follower_yields_each_record_once(log_store):
     assert not list(reader.read_new_records())
 
 
-@pytest.mark.parametrize("clock_offset", [-1500, 86400])
+@pytest.mark.parametrize("clock_offset", [-86400, -1500, 86400])
 def test_follower_reads_a_writer_whose_clock_is_off(log_store, monkeypatch, clock_offset):
     reader, now = RankLogReader(log_store, "id"), time.time()
     assert not list(reader.read_new_records())
@@ -102,6 +103,17 @@ def test_follower_reads_a_writer_whose_clock_is_off(log_store, monkeypatch, cloc
         monkeypatch.setattr(time, "time", lambda seconds=seconds: now + seconds)
         assert list(reader.read_new_records(is_last=is_last)) == [record]
         assert not list(reader.read_new_records())
+
+
+def test_follower_with_a_start_time_reads_a_writer_that_is_behind(log_store, monkeypatch):
+    now = time.time()
+    monkeypatch.setattr(time, "time", lambda: now - 7200)
+    write_batch(log_store, Marker(time.time(), "old"))
+    reader = RankLogReader(log_store, "id", (), now, is_following=True)
+    assert not list(reader.read_new_records())
+    write_batch(log_store, record := Marker(time.time(), "new"))
+    assert list(reader.read_new_records(is_last=True)) == [record]
+    assert not list(reader.read_new_records(is_last=True))
 
 
 def test_write_that_failed_but_took_effect_is_read_once(log_store, monkeypatch):
@@ -120,8 +132,15 @@ def test_write_that_failed_but_took_effect_is_read_once(log_store, monkeypatch):
     assert read_lines(log_store) == ["[rank 0 stderr] first", "[rank 0 stderr] second"]
 
 
-def test_full_buffer_drops_text_and_says_so(log_store, monkeypatch):
+def test_full_buffer_keeps_text_on_the_disk(log_store, monkeypatch):
     monkeypatch.setattr(rank_logs, "MAX_BUFFERED_BYTES", 1)
+    write_batch(log_store, *(ErrorText(index, 0, b"%d\n" % index) for index in range(20)))
+    assert read_lines(log_store) == [f"[rank 0 stderr] {index}" for index in range(20)]
+
+
+def test_full_buffer_without_a_disk_drops_text_and_says_so(log_store, monkeypatch, tmp_path):
+    monkeypatch.setattr(rank_logs, "MAX_BUFFERED_BYTES", 1)
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "absent"))
     write_batch(log_store, ErrorText(1, 0, b"kept\n"), ErrorText(2, 0, b"dropped\n"))
     kept, marker = read_lines(log_store)
     assert kept == "[rank 0 stderr] kept"

@@ -26,6 +26,7 @@ from tideover.agent.files.chunk_repair import find_local_copy
 from tideover.agent.files.publications import FilePublications
 from tideover.agent.growth import GrowthMeter, read_rank_bytes
 from tideover.agent.local_faults import DISK_ERRNOS
+from tideover.agent.logs.durability import WRITE_SECONDS, LineDurability
 from tideover.agent.logs.reporting import Reporter, StandaloneReporter, SupervisedReporter
 from tideover.agent.progress import STORE_REJECTION, ProgressClock
 from tideover.agent.resources import NodeResources
@@ -49,7 +50,7 @@ from tideover.protocol.messages import (
     StoreHeartbeat,
 )
 from tideover.protocol.node import Node
-from tideover.protocol.records import JobDescription, Outcome
+from tideover.protocol.records import JobDescription, Outcome, Record
 from tideover.protocol.status import JobStatus
 from tideover.store.base import Store
 from tideover.store.throttle import TokenBucket
@@ -62,7 +63,6 @@ STATUS_WRITE_SECONDS = 2.0
 # A status lists every node, so a large job builds it less often.
 STATUS_SECONDS_PER_NODE = 0.002
 FORWARDING_TIMEOUT_SECONDS = 1.0  # Below the timeout of a command's query.
-LOG_WRITE_SECONDS = 1.0  # The time that a warned node gives the store for its last lines.
 # An idle node writes the status this many times less often.
 IDLE_SLOWDOWN = 5
 TIMER_RESOLUTION_SECONDS = 0.001
@@ -115,6 +115,7 @@ class Agent:
             record=self._record,
             save_events=lambda: self._reporter.save_events(context),
             wait_for_lines=lambda: self._reporter.wait_for_lines(),
+            save_lines=lambda is_switch: self._lines.save_lines(is_switch),
             outbound=TokenBucket(settings.link_bytes_per_second),
             inbound=TokenBucket(settings.link_bytes_per_second),
         )
@@ -124,6 +125,9 @@ class Agent:
             SupervisedReporter(supervisor, self._handle_supervisor_request)
             if supervisor
             else StandaloneReporter(context.store, settings.node_id, job)
+        )
+        self._lines = LineDurability(
+            context, self._reporter.logs, lambda: self._node.election.leader
         )
         self._ranks = Instances(
             context, self._reporter.print_lines, self._reporter.print_error_text
@@ -273,7 +277,7 @@ class Agent:
             case instructions.Disconnect():
                 self._control.disconnect(instruction.connection_id)
             case instructions.Append():
-                context.tasks.start(self._store_access.append(instruction.record))
+                context.tasks.start(self._append(instruction.record))
             case instructions.ReadStore():
                 context.tasks.start(self._store_access.read_store(instruction))
             case instructions.WriteHeartbeat():
@@ -451,21 +455,11 @@ class Agent:
                     await asyncio.sleep(0.002)
         except TimeoutError:
             pass  # Only the event log's end and clean-up are left undone.
-        await self._send_unwritten_logs()
+        await self._lines.send_lines()
 
-    async def _send_unwritten_logs(self, delay_seconds: float = 0.0) -> None:
-        """The coordinator writes them when it can. `logs` shows a batch once, whoever wrote it."""
-        await asyncio.sleep(delay_seconds)
-        leader, logs, network = (
-            self._node.election.leader,
-            self._reporter.logs,
-            self._context.network,
-        )
-        if logs and leader and leader.node_id != self._settings.node_id:
-            with contextlib.suppress(OSError):
-                for batch in logs.list_unwritten_batches():
-                    request, decoder = requests.LogBatchRequest(*batch), msgspec.msgpack.Decoder()
-                    await network.call(leader.node_id, leader.address, request, decoder)
+    async def _append(self, record: Record) -> None:
+        await self._lines.write_lines(record)
+        await self._store_access.append(record)
 
     def _record(self, entry: history.Entry) -> None:
         is_notable = isinstance(entry, history.RecoveryFinished | history.JobEnded)
@@ -481,7 +475,7 @@ class Agent:
         if isinstance(entry, history.NoticeReceived) or (
             isinstance(entry, history.Captured) and self._node.agent.deadline is not None
         ):
-            self._context.tasks.start(self._send_unwritten_logs(LOG_WRITE_SECONDS))
+            self._context.tasks.start(self._lines.send_lines(WRITE_SECONDS))
         self._reporter.record(cast(history.AnyEntry, stamped))
 
     def _request_stop(self) -> None:

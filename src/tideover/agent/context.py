@@ -5,7 +5,7 @@ import functools
 import math
 import random
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass, field
 from typing import Any, Protocol, TypeVar
 
@@ -49,6 +49,7 @@ class NodeContext:
         record: Adds an entry to the event log.
         save_events: Returns when the entries so far would outlast the loss of this node.
         wait_for_lines: Likewise for the ranks' lines, if a launcher prints them.
+        save_lines: Returns when no commit can precede those lines. Its argument is `is_switch`.
         outbound: The cap on the node's link for bytes sent; `inbound` for bytes received.
         received_bytes: About how many bytes of pieces have arrived from peers.
         store_rejection: Why the store refuses this node's requests, until one of them succeeds.
@@ -66,6 +67,7 @@ class NodeContext:
     record: Callable[[history.Entry], None]
     save_events: Callable[[], Awaitable[None]]
     wait_for_lines: Callable[[], Awaitable[None]]
+    save_lines: Callable[[bool], Coroutine[Any, Any, None]]
     outbound: TokenBucket
     inbound: TokenBucket
     file_servers: set[RunningFileServer] = field(default_factory=set, init=False)

@@ -74,7 +74,9 @@ def show_logs(
             window_start = max(
                 start_time, find_recent_start_time(client.store, job_id, minute_count)
             )
-        reader = RankLogReader(client.store, job_id, rank or (), window_start)
+        reader = RankLogReader(
+            client.store, job_id, rank or (), window_start, is_following=is_following
+        )
         formatter = LogFormatter(shows_repeats=shows_repeats, shows_times=shows_times)
         last_lines: deque[bytes] = deque(maxlen=tail)
         if tail is None:

@@ -8,6 +8,7 @@ lists only the last few. TIME is that of the first record, in milliseconds. RANK
 import heapq
 import itertools
 import math
+import sys
 import threading
 import time
 from collections.abc import Collection, Generator, Iterator
@@ -19,6 +20,7 @@ from tideover.errors import CorruptDataError
 from tideover.protocol.identifiers import NO_EPOCH, Epoch
 from tideover.store.base import Store
 from tideover.store.log_checksums import add_checksum, has_checksum, remove_checksum
+from tideover.store.pending_batches import PendingBatches
 from tideover.store.rank_log_merger import (
     MERGED_PREFIX,
     OBJECT_NAME,
@@ -29,13 +31,14 @@ from tideover.store.rank_log_merger import (
     parse_rank_range,
 )
 
-MAX_BUFFERED_BYTES = 64 << 20
+MAX_BUFFERED_BYTES = 64 << 20  # In memory.
+WRITER_THREAD_COUNT = 8
 # A batch ends with the record that passes this size, so that another node can receive it.
 BATCH_BYTES = 8 << 20
-# A follower allows for the first skew in each listing, and for the second in a periodic wide one.
+# A follower allows for this skew in each listing. A periodic wide one has all minutes.
 USUAL_CLOCK_SKEW_SECONDS = 60.0
-MAX_CLOCK_SKEW_SECONDS = 1800.0
 WIDE_LISTING_PERIOD_SECONDS = 30.0
+MAX_WIDE_LISTING_TIME_SHARE = 0.1
 READER_THREAD_COUNT = 16
 # Each minute takes a request. Beyond this many, and a quarter of all, the whole log is listed.
 MAX_LISTED_MINUTE_COUNT = 200
@@ -96,7 +99,7 @@ class RankLogWriter:
         self._dropped_bytes = 0
         self._records_lock = threading.Lock()
         self._flush_lock = threading.Lock()
-        self._pending_batches: dict[str, bytes] = {}
+        self._pending_batches = PendingBatches(MAX_BUFFERED_BYTES)
         self._merger = BatchMerger(store, self._prefix)
 
     @property
@@ -105,14 +108,12 @@ class RankLogWriter:
         return not (self._records or self._pending_batches or self._flush_lock.locked())
 
     def add(self, record: LogRecord) -> None:
-        """Buffer `record`, or drop it if the store is far behind. Never waits for the store."""
-        byte_count = _estimate_size(record)
+        """Buffer `record`, on the disk if the store is far behind. Never waits for the store."""
         with self._records_lock:
-            if self.buffered_bytes < MAX_BUFFERED_BYTES or isinstance(record, Marker):
-                self._records.append(record)
-                self.buffered_bytes += byte_count
-            else:
-                self._dropped_bytes += byte_count
+            self._records.append(record)
+            self.buffered_bytes += _estimate_size(record)
+        if self.buffered_bytes >= min(BATCH_BYTES, MAX_BUFFERED_BYTES):
+            self._end_batches()
 
     def flush(self) -> None:
         """Write every record added so far. After a `StoreError` the next call writes them."""
@@ -121,40 +122,63 @@ class RankLogWriter:
             self._end_batches()
             self._write_pending_batches()
 
-    def list_unwritten_batches(self) -> list[tuple[str, bytes]]:
-        """Return the names and contents that `add_batch` takes. Never waits for the store."""
+    def list_unwritten_batches(self) -> list[str]:
+        """Return the names of the batches that the store lacks. Never waits for the store."""
         self._end_batches()
-        return list(self._pending_batches.copy().items())
+        with self._records_lock:
+            return self._pending_batches.list_names()
+
+    def read_batch(self, name: str) -> bytes | None:
+        """Return what `add_batch` takes, or None if the store has the batch by now."""
+        with self._records_lock:
+            return self._pending_batches.read(name)
 
     def add_batch(self, name: str, data: bytes) -> None:
         """Buffer a batch that another node could not write."""
         with self._records_lock:
-            if sum(map(len, self._pending_batches.values())) < 2 * MAX_BUFFERED_BYTES:
-                self._pending_batches[name] = data
-            else:
-                self._dropped_bytes += len(data)
+            self._keep_batch(name, data)
+
+    def _keep_batch(self, name: str, data: bytes, reported_bytes: int = 0) -> None:
+        """`reported_bytes` is the count of the batch's marker of missing bytes."""
+        try:
+            self._pending_batches.add(name, data)
+        except OSError:
+            self._dropped_bytes += len(data) + reported_bytes
 
     def _end_batches(self) -> None:
         with self._records_lock:
             records, self._records, self.buffered_bytes = self._records, [], 0
-            if self._dropped_bytes:
-                text = f"about {self._dropped_bytes} bytes are missing: the store did not keep up"
-                records.append(Marker(time.time(), text))
-                self._dropped_bytes = 0
+            dropped_bytes, self._dropped_bytes = self._dropped_bytes, 0
+            if dropped_bytes:
+                text = f"about {dropped_bytes} bytes are missing: no store or disk had room"
+                records.insert(0, Marker(records[0].time if records else time.time(), text))
             offsets = itertools.accumulate(map(_estimate_size, records), initial=0)
             for _, group in itertools.groupby(records, lambda _: next(offsets) // BATCH_BYTES):
                 batch = list(group)
                 data = add_checksum(msgspec.msgpack.encode(batch))
-                self._pending_batches[_create_batch_name(batch)] = data
+                self._keep_batch(_create_batch_name(batch), data, dropped_bytes)
+                dropped_bytes = 0
 
     def _write_pending_batches(self) -> None:
         """A failed write may still take effect. Its retry has the same name, in any minute."""
-        for name, data in self._pending_batches.copy().items():
-            minute = _get_minute(time.time())
+
+        def write_batch(name: str) -> tuple[int, str, bytes]:
+            minute, data = _get_minute(time.time()), self.read_batch(name)
+            assert data is not None
             self._store.put(f"{self._prefix}/{minute}/{name}", data)
-            with self._records_lock:
-                del self._pending_batches[name]
-            self._merger.add_written_batch(minute, name, data)
+            return minute, name, data
+
+        with self._records_lock:
+            names = self._pending_batches.list_names()
+        with ThreadPoolExecutor(WRITER_THREAD_COUNT) as executor:
+            # The batches of one rank must appear in their order, which a follower keeps.
+            for window in _split_into_disjoint_windows(names):
+                for minute, name, data in (executor.map if window[1:] else map)(
+                    write_batch, window
+                ):
+                    with self._records_lock:
+                        self._pending_batches.remove(name)
+                    self._merger.add_written_batch(minute, name, data)
 
 
 class RankLogReader:
@@ -163,17 +187,26 @@ class RankLogReader:
     Args:
         ranks: The ranks to read; all if it is empty.
         start_time: Earlier records are skipped.
+        is_following: `start_time` applies only to the batches that the first read finds, since a
+            later one can be from a node whose clock is behind.
     """
 
     def __init__(
-        self, store: Store, job_id: str, ranks: Collection[int] = (), start_time: float = 0.0
+        self,
+        store: Store,
+        job_id: str,
+        ranks: Collection[int] = (),
+        start_time: float = 0.0,
+        *,
+        is_following: bool = False,
     ) -> None:
+        self._is_following = is_following
         self._store = store
         self._prefix = _get_prefix(job_id)
         self._ranks = frozenset(ranks)
         self._start_time = start_time
         self._listed_at: float | None = None
-        self._widely_listed_at = 0.0
+        self._wide_listing_time = 0.0
         self._read_names: set[str] = set()
         # The batches of earlier minutes count as read, although `_read_names` may lack them.
         self._first_minute = _get_minute(start_time)
@@ -187,10 +220,9 @@ class RankLogReader:
         Without `is_last`, those of a writer whose clock is far off may be left to a later call.
         """
         now = time.time()
-        is_wide = is_last or now - self._widely_listed_at >= WIDE_LISTING_PERIOD_SECONDS
-        earliest_time = max(self._start_time, self._widely_listed_at - MAX_CLOCK_SKEW_SECONDS)
-        first_minute = _get_minute(earliest_time)
+        is_wide, first_minute = is_last or now >= self._wide_listing_time, self._first_minute
         keys = self._list_objects(now, first_minute, is_wide=is_wide)
+        listing_seconds = time.time() - now
         missing_names: set[str] = set()
         while missing_name := (yield from self._read_objects(keys)):
             # Its writer has merged it. Newer batches are left out, so that the loop ends.
@@ -204,7 +236,15 @@ class RankLogReader:
         self._listed_at = now
         if is_wide:
             self._read_names.intersection_update(keys)
-            self._widely_listed_at, self._first_minute = now, first_minute
+            self._wide_listing_time = now + max(
+                WIDE_LISTING_PERIOD_SECONDS, listing_seconds / MAX_WIDE_LISTING_TIME_SHARE
+            )
+        if self._is_following and self._start_time:
+            for key in self._list_all_keys():
+                *_, minute, name = key.split("/")
+                if minute.isdecimal() and int(minute) < first_minute:
+                    self._read_names.add(name)
+            self._start_time, self._first_minute = 0.0, 0
 
     def check_batches(self) -> None:
         """Raise `CorruptDataError` if a marker has replaced an invalid batch."""
@@ -216,7 +256,7 @@ class RankLogReader:
         return {key.rpartition("/")[2]: key for key in keys}
 
     def _list_keys(self, now: float, first_minute: int, *, is_wide: bool) -> list[str]:
-        if self._listed_at is None and not self._start_time:
+        if (self._listed_at is None or is_wide) and not self._start_time:
             return self._list_all_keys()
         if self._listed_at is None or is_wide:
             all_minutes = sorted(_list_minutes(self._store, self._prefix))
@@ -321,6 +361,20 @@ def _create_batch_name(records: list[LogRecord]) -> str:
     ranks = [record.rank for record in records if not isinstance(record, Marker)]
     has_marker = len(ranks) < len(records)
     return create_object_name(int(records[0].time * 1000), [] if has_marker else ranks)
+
+
+def _split_into_disjoint_windows(names: list[str]) -> Iterator[list[str]]:
+    """Yield runs of at most `WRITER_THREAD_COUNT` batches of which no two share a rank."""
+    window: dict[str, list[int]] = {}
+    for name in names:
+        low, high = bounds = parse_rank_range(name) or [0, sys.maxsize]
+        overlaps = any(low <= other[1] and other[0] <= high for other in window.values())
+        if overlaps or len(window) == WRITER_THREAD_COUNT:
+            yield list(window)
+            window = {}
+        window[name] = bounds
+    if window:
+        yield list(window)
 
 
 def _list_minutes(store: Store, prefix: str) -> list[int]:

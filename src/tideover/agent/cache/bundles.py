@@ -230,8 +230,14 @@ class BundleCache:
                     self._has_new_capture.clear()
                     await self._has_new_capture.wait()
 
-    async def compute_digests(self, bundle: Bundle, *, is_switch: bool = False) -> None:
-        """Index and hash a bundle that `add_unhashed` added, and announce it.
+    async def compute_digests(
+        self,
+        bundle: Bundle,
+        *,
+        is_switch: bool = False,
+        prerequisite: "asyncio.Task[None] | None" = None,
+    ) -> None:
+        """Index and hash a bundle that `add_unhashed` added, and announce it after `prerequisite`.
 
         It counts as a copy only once the pages that the capture has not written are verified.
         Other nodes can fetch it meanwhile. A switch is never committed, and its load verifies each
@@ -257,6 +263,8 @@ class BundleCache:
             bundle.entries.set_result(entries)
             await self.verify_pages(pages, reused, lambda: not self._find_held(bundle))
             is_complete = await self.has_all_pages(pages)
+        if prerequisite is not None:
+            await prerequisite
         if (held := self._find_held(bundle)) is None or held.is_corrupt:
             return
         if is_complete:

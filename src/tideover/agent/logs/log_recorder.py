@@ -8,7 +8,8 @@ from tideover.agent.logs.descriptions import describe_entry
 from tideover.agent.supervisor_messages import ErrorTextPrinted, LinesPrinted
 from tideover.errors import StoreError
 from tideover.protocol import history
-from tideover.store.base import Store
+from tideover.store.base import Store, StoreFullError
+from tideover.store.keys import InvalidKeyError
 from tideover.store.rank_logs import ErrorText, Marker, OutputLines, RankLogWriter
 from tideover.support.tasks import run_in_thread
 from tideover.support.ticks import get_tick_delay
@@ -31,7 +32,8 @@ class LogRecorder:
         self._writer = RankLogWriter(store, job_id)
         self._period_seconds = writer_count / MAX_PERIODIC_WRITES_PER_SECOND
         self._flush_requested = asyncio.Event()
-        self._has_rank_zero_text = False
+        self._has_rank_zero_text = self._is_store_failing = False
+        self._waiters: list[asyncio.Future[bool]] = []
 
     def add_lines(self, lines: LinesPrinted) -> None:
         """Record a rank's standard output, repeats included."""
@@ -56,12 +58,33 @@ class LogRecorder:
         if text or isinstance(entry, history.Captured | history.InstanceEnded):
             self._flush_requested.set()
 
-    def list_unwritten_batches(self) -> list[tuple[str, bytes]]:
-        """Return what the store lacks, for `add_batch` on another node."""
+    def list_unwritten_batches(self) -> list[str]:
+        """Return the names of the batches that the store lacks."""
         return self._writer.list_unwritten_batches()
 
+    def read_batch(self, name: str) -> bytes | None:
+        """Return the data for `add_batch` on another node, or None if the store has it by now."""
+        return self._writer.read_batch(name)
+
+    async def wait_for_write(self) -> bool:
+        """Return whether the store has all records so far, after the next write of `run`."""
+        if self._writer.is_empty or self._is_store_failing:
+            return self._writer.is_empty
+        future: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        self._waiters.append(future)
+        self._flush_requested.set()
+        return await future
+
+    def write_before_commit(self) -> None:
+        """Block until the store has all records so far, or raise `StoreError`.
+
+        A store that has room for the commit's record alone gets that, and the lines later.
+        """
+        with contextlib.suppress(StoreFullError, InvalidKeyError):
+            self._writer.flush()
+
     def add_batch(self, name: str, data: bytes) -> None:
-        """Write a batch for a node that has left."""
+        """Write a batch for a node that cannot, or that has left."""
         self._writer.add_batch(name, data)
         self._flush_requested.set()
 
@@ -76,7 +99,12 @@ class LogRecorder:
             if is_due or self._has_rank_zero_text or self._flush_requested.is_set():
                 flushed_at, self._has_rank_zero_text = time.monotonic(), False
                 self._flush_requested.clear()
-                if not await self.flush():
+                waiters, self._waiters = self._waiters, []
+                self._is_store_failing = not await self.flush()
+                for future in waiters:
+                    if not future.done():
+                        future.set_result(not self._is_store_failing)
+                if self._is_store_failing:
                     self._flush_requested.set()
                     await asyncio.sleep(max(MIN_FLUSH_SECONDS, self._period_seconds))
 

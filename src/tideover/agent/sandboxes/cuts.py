@@ -152,7 +152,10 @@ class SandboxCuts:
         if self._frozen_at is not None:
             seconds = self.pause_seconds = time.monotonic() - self._frozen_at
         context.cache.add_unhashed(bundle)
-        context.tasks.start(context.cache.compute_digests(bundle, is_switch=request.is_switch))
+        saving = context.tasks.start(context.save_lines(request.is_switch))
+        context.tasks.start(
+            context.cache.compute_digests(bundle, is_switch=request.is_switch, prerequisite=saving)
+        )
         byte_count = bundle.count_stored_bytes()
         summary = CaptureSummary(request.checkpoint_id, request.step, byte_count, seconds)
         context.submit(events.CaptureDone(self._instance_id, request.cut_id, summary))
