@@ -5,10 +5,7 @@ import os
 import random
 import stat
 
-import pytest
-
 from tests.file_storage.harness import JOB_ID, MIB, on_all_stores
-from tideover.errors import ProgramError
 from tideover.filesystem.content.stored_records import get_record_prefix
 from tideover.filesystem.manifest import STRIPE_BYTES
 
@@ -94,12 +91,13 @@ async def test_link_to_an_input_is_copied_or_named(job):
     assert job.entries[-1].message.endswith(f"/hidden', '{job.launch_directory}/large'")
 
 
-async def test_two_files_with_one_path_stop_the_job(job):
+async def test_two_files_with_one_path_are_both_published(job):
     group = await job.start()
-    for name in ("/tideover/output/by-path", str(job.directory / "extra" / "a")):
-        await group.create_file(name, b"")
-    with pytest.raises(ProgramError, match="same path in output/"):
-        await job.commit()
+    await group.create_file("/tideover/output/by-path", b"1")
+    await group.create_file(str(job.directory / "extra" / "a"), b"2")
+    await job.commit(is_final=True)
+    files = {name.partition("~")[0]: data for name, data in job.read_files().items()}
+    assert files == {"by-path": b"1", "a": b"2"}
 
 
 @on_all_stores

@@ -3,13 +3,13 @@
 import asyncio
 import functools
 import time
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import Any, TypeVar
 
 from tideover.agent.context import NodeContext
 from tideover.errors import StoreError, TideoverError
 from tideover.protocol import events, history
-from tideover.store.base import Bytes
+from tideover.store.base import Bytes, FileAttributes
 from tideover.store.evidence import EvidenceStore
 from tideover.store.keys import InvalidKeyError
 from tideover.support.tasks import run_in_thread
@@ -48,6 +48,10 @@ class EvidenceUpload:
             except (InvalidKeyError, OSError) as error:
                 message = f"the failed run's file {path!a} was not saved: {error!a}"
                 self._context.record(history.Problem(message=message))
+
+    async def set_attributes(self, attributes: Mapping[str, FileAttributes]) -> None:
+        """Give the uploaded files their modes and times, or raise `StoreError`."""
+        await self._call(lambda: self._store.set_attributes(attributes))
 
     async def _call(self, function: Callable[[], Result]) -> Result:
         parameters, deadline = self._context.settings.parameters, None

@@ -46,6 +46,8 @@ class Server(Protocol):
 
     def pause_requests(self, report_paused: Callable[[], None]) -> None: ...
 
+    def write_back_mappings(self, report_written: Callable[[], None]) -> None: ...
+
     def resume_requests(self) -> None: ...
 
     def start_log(self) -> None: ...
@@ -181,6 +183,8 @@ class AgentLink:
                 case messages.FindChunk(digest):
                     is_referenced = self._pool.is_referenced(digest)
                     self._send(messages.ChunkFound(self._pool.find_copy(digest), is_referenced))
+                case messages.WriteBackMappings():
+                    self._server.write_back_mappings(lambda: self._send(messages.MappingsWritten()))
                 case messages.TakeSnapshot():
                     self._take_snapshot(message)
                 case messages.WritePiece():

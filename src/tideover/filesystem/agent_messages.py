@@ -80,6 +80,10 @@ class AddLogConnection(Message, frozen=True):
     """Has the descriptor of a stream between a server and its shadow."""
 
 
+class WriteBackMappings(Message, frozen=True):
+    """Fetch the dirty pages of a failed run's mappings. `MappingsWritten` follows."""
+
+
 class TakeSnapshot(Message, frozen=True):
     """Answered by `SnapshotTaken` or `SnapshotRefused`. It replaces an unwritten snapshot."""
 
@@ -140,6 +144,10 @@ class ChunkFound(Message, frozen=True):
 
 class RequestsPaused(Message, frozen=True):
     pause_id: int
+
+
+class MappingsWritten(Message, frozen=True):
+    pass
 
 
 class RequestConnection(Message, frozen=True):
@@ -273,6 +281,7 @@ ToServer = (
     | SetStopping
     | DropConnections
     | AddConnection
+    | WriteBackMappings
     | TakeSnapshot
     | WritePiece
     | FindChunk
@@ -292,6 +301,7 @@ ToAgent = (
     | PieceWritten
     | ChunkFound
     | RequestsPaused
+    | MappingsWritten
     | RequestConnection
     | LinkLost
     | Waiting

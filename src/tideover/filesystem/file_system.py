@@ -126,6 +126,23 @@ class FileSystem:
         self._listings.drop_unreferenced({reference.inode for reference in references})
         return self._context.tables.save()
 
+    def write_back_mappings(self, report_written: Callable[[], None]) -> None:
+        """Report when the files have all writes through mappings so far, of killed ranks too."""
+
+        async def write_back() -> None:
+            # A stopped server answers no write, and a restoring one has had none.
+            if self._tasks.failure is None and not self._context.is_restoring:
+                self.resume_requests()
+                for inode in self._kernel.list_inodes():
+                    known = self._kernel.find_inode(inode)
+                    if known and known.session and known.session.is_writable:
+                        await self._device.invalidate_pages(inode, 0, 0)
+                while await self._device.wait_for_mapped_writes():
+                    pass
+            report_written()
+
+        self._tasks.start_task(write_back())
+
     def start_log(self) -> None:
         """Log what the ranks read, for a shadow that starts from the last snapshot."""
         self.stop_log()

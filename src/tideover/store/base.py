@@ -2,12 +2,20 @@
 
 import math
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from typing import NamedTuple
 
 from tideover.errors import ConfigurationError, StoreError
 
 Bytes = bytes | bytearray | memoryview
+
+
+class FileAttributes(NamedTuple):
+    """The `st_mode`, with the file's type, and the modification time that the program has left."""
+
+    mode: int
+    mtime_ns: int
 
 
 class RejectedRequestError(StoreError):
@@ -38,12 +46,16 @@ class Store(ABC):
 
     Attributes:
         max_guarded_bytes: The largest object that `put_guarded` can write.
+        max_key_bytes: The longest key. A directory leaves the rest of PATH_MAX to its root.
+        has_file_attributes: The objects are files, which have modes, times and directories.
         queues_parts: `put_stream` asks for a part before the store has the large, page-aligned one
             before it. An upload must then limit its bytes in flight.
         has_long_timeouts: Wait for a busy server, for a caller that has no retry of its own.
     """
 
     max_guarded_bytes: float = math.inf
+    max_key_bytes = 3072
+    has_file_attributes = True
     queues_parts = True
     has_long_timeouts = False
 
@@ -90,12 +102,14 @@ class Store(ABC):
         *,
         output_id: str = "",
         byte_count: int = 0,
+        attributes: FileAttributes | None = None,
     ) -> bool:
         """Like `put_stream`, for a writer that may be stale. Return whether it surely wrote.
 
         Nothing is written if `guard` returns False. A writer that is suspended after `guard`
         returned True cannot replace what another writes to `key` after `fence_guarded_writes`.
         A final publication passes the `output_id` of its output commit, and has no size limit.
+        A file has its `attributes` from the moment at which it is visible.
         """
 
     @abstractmethod
@@ -156,6 +170,12 @@ class Store(ABC):
 
         In a directory, an object is visible before its writer has synced its name.
         """
+
+    def set_attributes(self, attributes: Mapping[str, FileAttributes]) -> None:  # noqa: B027
+        """Apply `attributes` to the files that exist, by key, and create the directories."""
+
+    def move_special_files(self, prefix: str, target_prefix: str) -> None:  # noqa: B027
+        """Move what a user has put below `prefix` and no listing shows, such as symbolic links."""
 
     def create_root(self) -> None:  # noqa: B027
         """Create the job's directory, if the back end has directories."""

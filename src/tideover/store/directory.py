@@ -8,13 +8,14 @@ NFS and Lustre too.
 import errno
 import os
 import stat
-from collections.abc import Callable, Iterable, Iterator, Sequence
+import uuid
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from io import FileIO
 from pathlib import Path
 
 from tideover.errors import StoreError
-from tideover.store.base import Bytes, RejectedRequestError, Store, StoreFullError
+from tideover.store.base import Bytes, FileAttributes, RejectedRequestError, Store, StoreFullError
 from tideover.store.keys import (
     STAGING_DIRECTORY_NAME,
     InvalidKeyError,
@@ -24,6 +25,7 @@ from tideover.store.keys import (
 from tideover.store.output_access import (
     OUTPUT_DIRECTORY_NAME,
     UMASK_KEY,
+    apply_attributes,
     apply_umask,
     apply_umask_to_job,
     read_umask,
@@ -157,8 +159,38 @@ class DirectoryStore(Store):
         *,
         output_id: str = "",
         byte_count: int = 0,
+        attributes: FileAttributes | None = None,
     ) -> bool:
-        return self._put(key, parts, guard, create_guarded_name(output_id))
+        return self._put(key, parts, guard, create_guarded_name(output_id), attributes)
+
+    def set_attributes(self, attributes: Mapping[str, FileAttributes]) -> None:
+        self.check_root()
+        paths = {self._get_path(key): item for key, item in attributes.items()}
+        directories = [path for path, item in paths.items() if stat.S_ISDIR(item.mode)]
+        with translate_os_errors("set the attributes of files in", self.root):
+            for directory in directories:
+                self._create_directories(directory)
+            for path, item in paths.items():
+                apply_attributes(path, item)
+            if (umask := read_umask(self.root / UMASK_KEY)) is not None:
+                output_path = self.root / OUTPUT_DIRECTORY_NAME
+                for path in {item for leaf in paths for item in self._get_ancestors(leaf)}:
+                    if path.is_relative_to(output_path):
+                        apply_umask(path, umask)
+            for directory in {path.parent for path in directories}:
+                self._sync_directories(directory)
+
+    def move_special_files(self, prefix: str, target_prefix: str) -> None:
+        source, target = self._get_path(prefix), self._get_path(target_prefix)
+        directories = [source]
+        while directories:
+            directory = directories.pop()
+            with translate_os_errors("list", directory), suppress(*_ABSENT_ERRORS):
+                for entry in list(os.scandir(directory)):
+                    if entry.is_dir(follow_symlinks=False):
+                        directories.append(Path(entry))
+                    elif not entry.is_file(follow_symlinks=False):
+                        self._move_file(Path(entry), target / Path(entry).relative_to(source))
 
     @contextmanager
     def batch_writes(self) -> Iterator[Store]:
@@ -309,10 +341,17 @@ class DirectoryStore(Store):
                 return False
         return True
 
-    def rename_staged_file(self, staged_path: Path, key: str) -> bool:
+    def rename_staged_file(
+        self, staged_path: Path, key: str, attributes: FileAttributes | None = None
+    ) -> bool:
         """Durably replace `key` with a synced file. Return False if the file was removed."""
         path = self._get_path(key)
         with translate_os_errors("write", path):
+            if attributes is not None:
+                apply_attributes(staged_path, attributes)
+                if path.is_dir():  # No listing shows empty directories, so no caller deletes them.
+                    for parent, _, _ in os.walk(path, topdown=False):
+                        _remove_if_empty(Path(parent))
             try:
                 return self._install(os.rename, staged_path, path)
             except IsADirectoryError:
@@ -346,6 +385,7 @@ class DirectoryStore(Store):
         parts: Iterable[Bytes],
         guard: Callable[[], bool] | None,
         staged_name: str = "",
+        attributes: FileAttributes | None = None,
     ) -> bool:
         validate_key(key)
         # The staged file exists before the guard runs, so any later fence finds it.
@@ -353,7 +393,25 @@ class DirectoryStore(Store):
             for part in parts:
                 staged_file.write_through(part)
             staged_file.sync_and_close()
-            return (guard is None or guard()) and self.rename_staged_file(staged_file.path, key)
+            if guard is not None and not guard():
+                return False
+            return self.rename_staged_file(staged_file.path, key, attributes)
+
+    def _move_file(self, path: Path, target: Path) -> None:
+        """Replace nothing: if `target` or a parent of it is in the way, use a unique name."""
+        top_directory, *parents = reversed(self._get_ancestors(target.parent))
+        if os.path.lexists(target) or any(
+            item.is_symlink() or (item.exists() and not item.is_dir()) for item in parents
+        ):
+            target = top_directory / uuid.uuid4().hex / target.name
+        with translate_os_errors("move", path):
+            if self._install(os.rename, path, target):
+                self._remove_empty_directories(path.parent)
+
+    def _create_directories(self, directory: Path) -> None:
+        for ancestor in reversed(self._get_ancestors(directory)):
+            with suppress(FileExistsError, FileNotFoundError):
+                ancestor.mkdir(DIRECTORY_MODE)
 
     def _install(
         self, operation: Callable[[Path, Path], None], staged_path: Path, path: Path
@@ -369,12 +427,10 @@ class DirectoryStore(Store):
             except NotADirectoryError:
                 raise InvalidKeyError(f"cannot write {path}: a parent is a file") from None
             except FileNotFoundError:
-                if not staged_path.exists():
+                if not os.path.lexists(staged_path):
                     self.check_root()
                     return False
-                for directory in reversed(self._get_ancestors(path.parent)):
-                    with suppress(FileExistsError, FileNotFoundError):
-                        directory.mkdir(DIRECTORY_MODE)
+                self._create_directories(path.parent)
             else:
                 self._sync_directories(path.parent)
                 return True

@@ -1,11 +1,11 @@
 """The files of a failed run, as the program left them. They are no part of any checkpoint."""
 
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from tideover.errors import StoreError
 from tideover.protocol.records import Outcome
-from tideover.store.base import Bytes, Store
+from tideover.store.base import Bytes, FileAttributes, Store
 from tideover.store.commit_log import CommitLog
 from tideover.support.console import print_message
 
@@ -28,6 +28,12 @@ class EvidenceStore:
     def put_file(self, path: str, parts: Iterable[Bytes], byte_count: int) -> None:
         """Write the file with the relative `path`. Raise `InvalidKeyError` if it can be no key."""
         self._store.put_stream(f"{self.prefix}/{path}", parts, byte_count=byte_count)
+
+    def set_attributes(self, attributes: Mapping[str, FileAttributes]) -> None:
+        """Apply `attributes` by relative path, as `Store.set_attributes` does."""
+        self._store.set_attributes(
+            {f"{self.prefix}/{path}": item for path, item in attributes.items()}
+        )
 
     def has_files(self) -> bool:
         """Return whether any node has written a file."""

@@ -3,13 +3,14 @@
 The job's umask is an object, so that every writer applies it: each node, and the file server.
 """
 
+import errno
 import os
 import stat
 from contextlib import suppress
 from pathlib import Path
 
 from tideover.errors import StoreError
-from tideover.store.base import Store
+from tideover.store.base import FileAttributes, Store
 
 UMASK_KEY = "options/output-umask"
 OUTPUT_DIRECTORY_NAME = "output"
@@ -32,14 +33,30 @@ def read_umask(path: Path) -> int | None:
 
 
 def apply_umask(path: Path, umask: int) -> None:
-    """Give a file or directory the mode of a new one. A symbolic link is skipped."""
+    """Give all users the owner's permissions, less `umask`. A symbolic link is skipped."""
     with suppress(FileNotFoundError, NotADirectoryError):
         mode = path.lstat().st_mode
         if stat.S_ISDIR(mode):
             # The set-group-ID bit passes a project's group on to new files.
             path.chmod(0o777 & ~umask | mode & stat.S_ISGID)
         elif stat.S_ISREG(mode):
-            path.chmod(0o666 & ~umask)
+            path.chmod((mode >> 6 & 0o7) * 0o111 & ~umask)
+
+
+def apply_attributes(path: Path, attributes: FileAttributes) -> None:
+    """Set the permissions and the time, if `path` exists and its file system can store them.
+
+    The owner keeps the access that a later publication needs. `output/` itself keeps others out.
+    """
+    try:
+        mode = path.lstat().st_mode
+        if stat.S_IFMT(mode) == stat.S_IFMT(attributes.mode):
+            kept_bits = 0o700 | mode & stat.S_ISGID if stat.S_ISDIR(mode) else 0o400
+            path.chmod(attributes.mode & 0o777 | kept_bits)
+            os.utime(path, ns=(attributes.mtime_ns, attributes.mtime_ns))
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.ENOTDIR, errno.EPERM, errno.EOPNOTSUPP):
+            raise
 
 
 def apply_umask_to_job(root: Path, umask: int) -> None:

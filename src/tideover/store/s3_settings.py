@@ -19,6 +19,15 @@ CREATE_JOB_KEY = f"{STAGING_DIRECTORY_NAME}/create-job"
 DELETE_OBJECTS_KEY = f"{STAGING_DIRECTORY_NAME}/delete-objects"
 """A write of `[job_id, keys]` to this key makes the file server call `delete_job_objects`."""
 
+SET_ATTRIBUTES_KEY = f"{STAGING_DIRECTORY_NAME}/set-attributes"
+"""A write of `{key: [mode, mtime_ns]}` to this key makes the file server call `set_attributes`."""
+
+MOVE_SPECIAL_FILES_KEY = f"{STAGING_DIRECTORY_NAME}/move-special-files"
+"""A write of `[prefix, target_prefix]` to this key makes it call `move_special_files`."""
+
+ATTRIBUTES_SEPARATOR = "_"
+"""The source of a copy to the file server can be `STAGED_NAME_MODE_MTIME`, in decimal."""
+
 
 @dataclass(frozen=True)
 class S3Settings:

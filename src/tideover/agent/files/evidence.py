@@ -1,7 +1,9 @@
 """Saves the files of a failed run that `output/` does not have in that version."""
 
+import asyncio
 import functools
 import time
+from collections.abc import Awaitable, Callable
 
 from tideover.agent.context import NodeContext
 from tideover.agent.evidence import RETRY_TIMEOUTS, EvidenceUpload
@@ -11,14 +13,53 @@ from tideover.filesystem.content.piece import FilePiece
 from tideover.filesystem.content.stored_records import get_record_prefix
 from tideover.filesystem.publication.manifests import has_all_groups, read_manifests, upload_piece
 from tideover.filesystem.publication.output_tree import OutputTree
-from tideover.filesystem.publication.publishers import select_share
+from tideover.filesystem.publication.publishers import has_version, select_share
 from tideover.filesystem.publication.receipts import read_receipts
 from tideover.filesystem.settings import FileServerSettings
+from tideover.protocol import history
 from tideover.store.evidence import EvidenceStore
 from tideover.support.tasks import gather_all, run_in_thread
 
 # For another group's upload of its piece, once that has started.
 UPLOAD_TIMEOUT_SECONDS = 600.0
+# For the write-back of mappings, which never ends if it needs a server that has failed.
+WRITE_BACK_TIMEOUT_SECONDS = 60.0
+
+
+async def write_back_all_groups(
+    context: NodeContext, settings: FileServerSettings, write_back: Callable[[], Awaitable[None]]
+) -> None:
+    """Return when all groups have called `write_back`, which can change any group's files.
+
+    Raises:
+        StoreError: A request has failed, or a group has not taken part. The job must still end.
+    """
+    store, prefix = context.store, await _read_prefix(context)
+    await run_in_thread(store.put, f"{prefix}/started/{settings.group}", b"")
+    timeout_seconds = RETRY_TIMEOUTS * context.settings.parameters.failure_timeout_seconds
+    await _wait_for_groups(context, f"{prefix}/started", timeout_seconds)
+    try:
+        await asyncio.wait_for(write_back(), WRITE_BACK_TIMEOUT_SECONDS)
+    except TimeoutError:
+        message = f"the failed run's files lack writes through mappings of group {settings.group}"
+        context.record(history.Problem(message=message))
+    await run_in_thread(store.put, f"{prefix}/written/{settings.group}", b"")
+    timeout_seconds += WRITE_BACK_TIMEOUT_SECONDS
+    await _wait_for_groups(context, f"{prefix}/written", timeout_seconds)
+
+
+async def _read_prefix(context: NodeContext) -> str:
+    evidence = await run_in_thread(EvidenceStore, context.store)
+    return f"{get_record_prefix(context.job_id)}/{evidence.prefix}"
+
+
+async def _wait_for_groups(context: NodeContext, prefix: str, timeout_seconds: float) -> None:
+    group_count = context.settings.parameters.group_count
+    delay, deadline = PollDelay(context), time.monotonic() + timeout_seconds
+    while not await run_in_thread(has_all_groups, context.store, prefix, group_count):
+        if time.monotonic() > deadline:
+            raise StoreError("the files of another node are missing")
+        await delay.sleep()
 
 
 async def upload_evidence(
@@ -32,30 +73,21 @@ async def upload_evidence(
     store, group, group_count = context.store, settings.group, settings.group_count
     consume = context.outbound.consume
 
-    async def wait_for_groups(prefix: str, timeout_seconds: float) -> None:
-        delay, deadline = PollDelay(context), time.monotonic() + timeout_seconds
-        while not await run_in_thread(has_all_groups, store, prefix, group_count):
-            if time.monotonic() > deadline:
-                raise StoreError("the files of another node are missing")
-            await delay.sleep()
-
     def read_tree() -> tuple[OutputTree, dict[str, bytes]]:
         if (manifests := read_manifests(store, f"{prefix}/manifests", group_count)) is None:
             raise StoreError(f"{prefix}/manifests was deleted from the store")
         tree = OutputTree(store, settings, manifests, {}, consume)
         return tree, read_receipts(store, context.job_id)
 
-    evidence = await run_in_thread(EvidenceStore, store)
-    prefix = f"{get_record_prefix(context.job_id)}/{evidence.prefix}"
-    await run_in_thread(store.put, f"{prefix}/started/{group}", b"")
-    timeout_seconds = RETRY_TIMEOUTS * context.settings.parameters.failure_timeout_seconds
-    await wait_for_groups(f"{prefix}/started", timeout_seconds)
+    prefix = await _read_prefix(context)
     await run_in_thread(upload_piece, store, piece, f"{prefix}/manifests", group, consume)
-    await wait_for_groups(f"{prefix}/manifests", UPLOAD_TIMEOUT_SECONDS)
+    await _wait_for_groups(context, f"{prefix}/manifests", UPLOAD_TIMEOUT_SECONDS)
     tree, versions = await run_in_thread(read_tree)
     upload, paths = EvidenceUpload(context), select_share(tree.files, group, group_count)
+    files = {path: tree.files[path] for path in paths}
+    files = {path: file for path, file in files.items() if not has_version(versions, path, file)}
     await gather_all(
         upload.put_file(path, functools.partial(tree.read_file, file), file.size)
-        for path, file in tree.files.items()
-        if path in paths and versions.get(path) != file.version
+        for path, file in files.items()
     )
+    await upload.set_attributes({path: file.attributes for path, file in files.items()})

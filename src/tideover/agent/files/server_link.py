@@ -50,7 +50,7 @@ class ServerLink:
         self._handle_event = handle_event
         self._results: deque[asyncio.Future[Result | None]] = deque()
         self._calls: set[asyncio.Task[None]] = set()
-        self._is_closed = False
+        self.is_closed = False
         agent_end, server_end = create_socket_pair()
         self.server_descriptor = server_end.detach()
         self._channel = AsyncChannel(agent_end, _decoder, self._handle_message, self.close)
@@ -63,7 +63,7 @@ class ServerLink:
     ) -> "asyncio.Future[Result | None]":
         """Send a command now. The result is its answer, or None if the server has ended."""
         result: asyncio.Future[Result | None] = asyncio.get_running_loop().create_future()
-        if self._is_closed:
+        if self.is_closed:
             result.set_result(None)
         else:
             self._results.append(result)
@@ -77,7 +77,7 @@ class ServerLink:
 
     def abandon(self) -> None:
         """Ignore the server, which its keeper ends. Killed ranks need it to close their files."""
-        self._is_closed = True
+        self.is_closed = True
         while self._results:
             self._resolve(None)
         for task in self._calls:
@@ -90,7 +90,7 @@ class ServerLink:
     def _handle_message(self, message: messages.ToAgent) -> None:
         descriptors = self._channel.received_descriptors
         file = CacheFile(descriptors.popleft()) if descriptors else None
-        if self._is_closed:
+        if self.is_closed:
             return
         if isinstance(message, Result):
             self._resolve(message)

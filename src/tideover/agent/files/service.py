@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from tideover.agent.cache.buffers import Buffer, CacheError
 from tideover.agent.context import NodeContext
 from tideover.agent.files.chunk_repair import abandon_chunk, repair_chunk
-from tideover.agent.files.evidence import upload_evidence
+from tideover.agent.files.evidence import upload_evidence, write_back_all_groups
 from tideover.agent.files.link_watch import LinkWatch
 from tideover.agent.files.server_link import Result, ServerLink
 from tideover.agent.files.store_requests import StoreRequests
@@ -64,6 +64,7 @@ class FileService:
         self._link_watch: LinkWatch[tuple[int, bool]] = LinkWatch()
         self._end_shadow: Callable[[str], None] | None = None
         self._snapshot_lock = asyncio.Lock()
+        self._has_written_mappings = asyncio.Event()
         self._pause_id, self._is_paused = 0, asyncio.Event()
         # By group and direction. With them, only the loss of a node or a link ends a connection.
         self._connections: dict[tuple[int, bool], socket.socket] = {}
@@ -244,6 +245,7 @@ class FileService:
         is_loaded = self._load_result is not None and self._load_result.done()
         if not is_loaded or (route is not None and route.instance_id != self._instance_id):
             return
+        await write_back_all_groups(self._context, self._settings, self._write_back_mappings)
         label = self._create_label(EVIDENCE_ID)
         buffer, byte_count = await self.take_snapshot(label, 0, [])
         try:
@@ -289,6 +291,14 @@ class FileService:
         await abandon_chunk(self._context, error)
         return None
 
+    async def _write_back_mappings(self) -> None:
+        self._send(messages.WriteBackMappings())
+        while not self._has_written_mappings.is_set():
+            if self._link is None or self._link.is_closed:
+                self._raise_ended()
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._has_written_mappings.wait(), REPORT_SECONDS)
+
     def _create_label(self, checkpoint_id: str) -> PieceLabel:
         index = self._context.settings.parameters.group_size
         return PieceLabel(self._context.job_id, checkpoint_id, self._group, index)
@@ -308,6 +318,8 @@ class FileService:
                     self._end_shadow(event.message)
             case messages.RequestsPaused() if event.pause_id == self._pause_id:
                 self._is_paused.set()
+            case messages.MappingsWritten():
+                self._has_written_mappings.set()
             case messages.RequestConnection():
                 route = self._plan.routes[event.group]
                 # Without a route, the server asks again after the next `DropConnections`.

@@ -2,6 +2,7 @@
 
 import functools
 import os
+import stat
 from collections.abc import Callable, Iterator, Mapping
 from typing import NamedTuple
 
@@ -30,12 +31,17 @@ from tideover.filesystem.manifest import (
 )
 from tideover.filesystem.publication.links import resolve_links
 from tideover.filesystem.publication.manifests import map_ahead, map_in_threads
-from tideover.filesystem.publication.paths import assign_output_paths
+from tideover.filesystem.publication.paths import (
+    assign_directory_paths,
+    assign_output_paths,
+    get_parent_paths,
+)
 from tideover.filesystem.settings import FileServerSettings
 from tideover.filesystem.tables import TableSet
-from tideover.store.base import Bytes, Store
+from tideover.store.base import Bytes, FileAttributes, Store
 
 CACHED_CHUNK_COUNT = 16
+KEY_PREFIX_BYTES = len("unknown-output/")  # The longest directory that an output file can be in.
 
 
 class Part(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -53,6 +59,7 @@ class OutputFile(NamedTuple):
     size: int
     parts: list[Part]
     version: bytes
+    attributes: FileAttributes
 
 
 class FileContents:
@@ -158,7 +165,8 @@ class FileContents:
                     parts.append(Part(size, index * BLOCK_BYTES + extent.start, b"", base.path))
                 if size < extent.size:
                     parts.append(Part(extent.size - size))
-        return OutputFile(file.size, parts, compute_digest(msgspec.msgpack.encode(parts)))
+        version = compute_digest(msgspec.msgpack.encode(parts))
+        return OutputFile(file.size, parts, version, FileAttributes(file.mode, file.mtime_ns))
 
 
 class _OutputFiles(Mapping[str, OutputFile]):
@@ -197,8 +205,11 @@ class OutputTree(FileContents):
         fetch_chunk: Callable[[bytes], bytes] | None = None,
     ) -> None:
         super().__init__(store, settings, manifests, known_segments, consume, fetch_chunk)
-        sources, self.omitted_links = resolve_links(self.list_files(), self._find_unchanged_input)
-        paths = assign_output_paths(sources, settings)
+        files = self.list_files()
+        self._directories = {file.path: file for file in files if stat.S_ISDIR(file.mode)}
+        self._max_path_bytes = store.max_key_bytes - KEY_PREFIX_BYTES
+        sources, self.omitted_links = resolve_links(files, self._find_unchanged_input)
+        paths = assign_output_paths(sources, settings, self._max_path_bytes)
         self._sources = {name: sources[path] for name, path in paths.items()}
 
     @functools.cached_property
@@ -219,3 +230,18 @@ class OutputTree(FileContents):
     def files(self) -> Mapping[str, OutputFile]:
         """The files by their path below `output/`."""
         return _OutputFiles(self, self._sources)
+
+    @functools.cached_property
+    def directories(self) -> dict[str, FileAttributes]:
+        """The directories that the job has created or moved, and the changed ones with files."""
+        paths = (path for path in self._directories if b"/__pycache__/" not in path + b"/")
+        names = self._sources.keys()
+        assigned = assign_directory_paths(paths, names, self._settings, self._max_path_bytes)
+        directories = {name: self._directories[path] for name, path in assigned.items()}
+        created = {name for name, item in directories.items() if item.host_path != item.path}
+        selected = created | get_parent_paths(created | names)
+        return {
+            name: FileAttributes(item.mode, item.mtime_ns)
+            for name, item in directories.items()
+            if name in selected
+        }

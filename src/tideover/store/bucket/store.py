@@ -16,7 +16,7 @@ from typing import Any
 import msgspec
 
 from tideover.errors import ConfigurationError, StoreError
-from tideover.store.base import Bytes, RejectedRequestError, StoreFullError
+from tideover.store.base import Bytes, FileAttributes, RejectedRequestError, StoreFullError
 from tideover.store.bucket.credentials import Credentials
 from tideover.store.bucket.deletions import BATCH_SIZE, ExpiringDeletions
 from tideover.store.bucket.sdk import RequestFailure, SdkClient, SdkLimits
@@ -52,6 +52,7 @@ class BucketStore(S3Store):
     """Objects under `prefix` in `bucket`, with the credentials that the environment names."""
 
     max_guarded_bytes = MAX_PART_COUNT * GUARDED_PART_SIZE
+    has_file_attributes = False
 
     def __init__(self, bucket: str, prefix: str) -> None:
         if (byte_count := len(prefix.encode())) > MAX_PREFIX_BYTES:
@@ -59,6 +60,7 @@ class BucketStore(S3Store):
                 f"the prefix in --store and the job's name have {byte_count} bytes, and the limit "
                 f"is {MAX_PREFIX_BYTES}, since a key in S3 has at most {MAX_PATH_BYTES}"
             )
+        self.max_key_bytes = MAX_PATH_BYTES - len(f"{prefix}/".encode())
         self._credentials = credentials = Credentials()
         config = {
             "credential_provider": self._provide_keys,
@@ -149,6 +151,7 @@ class BucketStore(S3Store):
         *,
         output_id: str = "",
         byte_count: int = 0,
+        attributes: FileAttributes | None = None,
     ) -> bool:
         """Upload parts to `key`, evaluate `guard`, and complete the upload, which a fence aborts.
 

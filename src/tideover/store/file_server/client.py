@@ -1,7 +1,7 @@
 """The S3 client configured for the file server, where each job is a bucket."""
 
 import secrets
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -11,15 +11,18 @@ from urllib.parse import urlsplit
 import msgspec
 
 from tideover.errors import StoreError
-from tideover.store.base import Bytes
+from tideover.store.base import Bytes, FileAttributes
 from tideover.store.file_server.signature import ACCESS_KEY_ID, derive_secret_key
 from tideover.store.keys import STAGING_DIRECTORY_NAME, InvalidKeyError
 from tideover.store.s3 import RequestLimits, S3Store, split_into_chunks
 from tideover.store.s3_settings import (
+    ATTRIBUTES_SEPARATOR,
     CONCURRENT_PART_COUNT,
     CREATE_JOB_KEY,
     DELETE_OBJECTS_KEY,
+    MOVE_SPECIAL_FILES_KEY,
     PART_SIZE,
+    SET_ATTRIBUTES_KEY,
     SMALL_OBJECT_SIZE,
     S3Settings,
 )
@@ -30,6 +33,7 @@ UPLOAD_LIMITS = RequestLimits(read_timeout_seconds=600, retry_count=3, retry_win
 # The server's copy consumes its source, so a retry would report a success as fenced.
 COPY_LIMITS = RequestLimits(read_timeout_seconds=600, retry_count=0, retry_window_seconds=0)
 DELETION_BATCH_SIZE = 256
+ATTRIBUTES_BATCH_SIZE = 1024
 
 
 class FileServerStore(S3Store):
@@ -88,6 +92,7 @@ class FileServerStore(S3Store):
         *,
         output_id: str = "",
         byte_count: int = 0,
+        attributes: FileAttributes | None = None,
     ) -> bool:
         """Upload to a staged object, evaluate `guard`, and copy the object to `key`.
 
@@ -97,11 +102,33 @@ class FileServerStore(S3Store):
         staged_path = f"{STAGING_DIRECTORY_NAME}/{create_guarded_name(output_id)}"
         self._upload(key, staged_path, parts)
         try:
-            return guard() and self._move_staged_object(key, staged_path, path)
+            if not guard():
+                return False
+            if attributes is not None:
+                source = ATTRIBUTES_SEPARATOR.join(map(str, (staged_path, *attributes)))
+                with suppress(InvalidKeyError):  # The server may be of an earlier release.
+                    return self._move_staged_object(key, source, path)
+            return self._move_staged_object(key, staged_path, path)
         finally:
             # After a failure here, the next fence deletes the staged object.
             with suppress(StoreError):
                 self._delete_paths(key, [staged_path])
+
+    def set_attributes(self, attributes: Mapping[str, FileAttributes]) -> None:
+        # A directory comes after its contents, whose creation changes its time.
+        items = sorted(attributes.items(), reverse=True)
+        for start in range(0, len(items), ATTRIBUTES_BATCH_SIZE):
+            self._send_command(
+                SET_ATTRIBUTES_KEY, dict(items[start : start + ATTRIBUTES_BATCH_SIZE])
+            )
+
+    def move_special_files(self, prefix: str, target_prefix: str) -> None:
+        self._send_command(MOVE_SPECIAL_FILES_KEY, (prefix, target_prefix))
+
+    def _send_command(self, key: str, arguments: object) -> None:
+        """A server of an earlier release rejects `key`, and the output does without the command."""
+        with suppress(InvalidKeyError), self._request("write", key, UPLOAD_LIMITS) as client:
+            client.put(key, msgspec.json.encode(arguments), use_multipart=False)
 
     def delete_incomplete_writes(self, names: Iterable[str]) -> None:
         paths = [f"{STAGING_DIRECTORY_NAME}/{name}" for name in names]

@@ -38,7 +38,13 @@ from tideover.store.file_server.storage import (
     verify_digest,
 )
 from tideover.store.keys import JOB_LIST_BUCKET, InvalidKeyError, is_job_name
-from tideover.store.s3_settings import CREATE_JOB_KEY, DELETE_OBJECTS_KEY, SMALL_OBJECT_SIZE
+from tideover.store.s3_settings import (
+    CREATE_JOB_KEY,
+    DELETE_OBJECTS_KEY,
+    MOVE_SPECIAL_FILES_KEY,
+    SET_ATTRIBUTES_KEY,
+    SMALL_OBJECT_SIZE,
+)
 from tideover.store.throttle import FairThrottle
 
 LIST_PAGE_SIZE = 1000
@@ -46,6 +52,11 @@ _BODY_TIMEOUT_SECONDS = 120
 _SEND_TIMEOUT_SECONDS = 600
 _MAX_DOCUMENT_SIZE = 128 * MAX_PART_COUNT
 _DISK_BLOCK_SIZE = 1 << 20
+_COMMANDS = {
+    DELETE_OBJECTS_KEY: Bucket.delete_objects,
+    MOVE_SPECIAL_FILES_KEY: Bucket.move_special_files,
+    SET_ATTRIBUTES_KEY: Bucket.set_attributes,
+}
 
 _Result = TypeVar("_Result")
 _logger = logging.getLogger(__name__)
@@ -176,9 +187,9 @@ class RequestHandler:
                 return await self._list_objects(bucket)
             case "GET" if key:
                 return await self._get_object(bucket, key)
-            case "PUT" if key == DELETE_OBJECTS_KEY:
+            case "PUT" if key in _COMMANDS:
                 document = await self._receive_document()
-                await self._run(lambda: bucket.delete_objects(document))
+                await self._run(lambda: _COMMANDS[key](bucket, document))
                 return web.Response(headers={"ETag": '"0"'})
             case "PUT" if "uploadId" in request.query:
                 return await self._put_part(self._get_upload(bucket, key))

@@ -10,10 +10,12 @@ from collections.abc import Collection, Iterator
 from contextlib import contextmanager, nullcontext, suppress
 from io import FileIO
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
 from tideover.errors import ConfigurationError, CorruptDataError, StoreError
+from tideover.store.base import FileAttributes
 from tideover.store.commit_log import JOB_KEY, CommitLog, fence_previous_job
 from tideover.store.deletions import delete_job_objects
 from tideover.store.directory import DirectoryStore
@@ -25,13 +27,20 @@ from tideover.store.keys import (
     validate_key,
 )
 from tideover.store.output_access import OUTPUT_DIRECTORY_NAME
-from tideover.store.s3_settings import PART_SIZE
+from tideover.store.s3_settings import ATTRIBUTES_SEPARATOR, PART_SIZE
 from tideover.store.staging import GUARDED_PREFIX, StagedFile
 
 MAX_PART_COUNT = 500_000
 _STAGING_PREFIX = f"{STAGING_DIRECTORY_NAME}/"
 _LIVE_NODE_SECONDS = 20.0
 _STAGED_NAME = re.compile(rf"(?:{GUARDED_PREFIX})?[0-9a-f]{{32}}")
+_SOURCE_WITH_ATTRIBUTES = re.compile(
+    ATTRIBUTES_SEPARATOR.join(
+        (f"({re.escape(_STAGING_PREFIX)}[^/]+)", "([0-9]{1,6})", "(-?[0-9]{1,28})")
+    )
+)
+
+_Arguments = TypeVar("_Arguments")
 
 
 class RequestError(Exception):
@@ -110,10 +119,13 @@ class Bucket:
 
     def copy_object(self, source_key: str, key: str) -> None:
         """Copy an object. A client's staged one is renamed, which is atomic against a fence."""
+        attributes = None
+        if match := _SOURCE_WITH_ATTRIBUTES.fullmatch(source_key):
+            source_key, attributes = match[1], FileAttributes(int(match[2]), int(match[3]))
         store, name = self._resolve(source_key)
         with self._track_write(key):
             if store is not self.store:
-                is_copied = self.store.rename_staged_file(store.root / name, key)
+                is_copied = self.store.rename_staged_file(store.root / name, key, attributes)
             elif is_copied := store.get_size(source_key) is not None:
                 store.copy(source_key, key)
         if not is_copied:
@@ -130,11 +142,16 @@ class Bucket:
 
     def delete_objects(self, document: bytes) -> None:
         """Execute a write to `DELETE_OBJECTS_KEY`."""
-        try:
-            job_id, keys = msgspec.json.decode(document, type=tuple[str | None, list[str]])
-        except msgspec.DecodeError as error:
-            raise RequestError(400, "InvalidRequest", f"invalid list of keys: {error}") from error
+        job_id, keys = _decode_arguments(document, tuple[str | None, list[str]])
         delete_job_objects(self.store, job_id, keys)
+
+    def set_attributes(self, document: bytes) -> None:
+        """Execute a write to `SET_ATTRIBUTES_KEY`."""
+        self.store.set_attributes(_decode_arguments(document, dict[str, FileAttributes]))
+
+    def move_special_files(self, document: bytes) -> None:
+        """Execute a write to `MOVE_SPECIAL_FILES_KEY`."""
+        self.store.move_special_files(*_decode_arguments(document, tuple[str, str]))
 
     def list_page(
         self, prefix: str, start_after: str, is_recursive: bool, entry_count: int
@@ -316,6 +333,13 @@ def verify_digest(digest: str, expected_digest: str) -> None:
         raise RequestError(
             400, "XAmzContentSHA256Mismatch", f"the body has digest {digest}, not {expected_digest}"
         )
+
+
+def _decode_arguments(document: bytes, argument_type: type[_Arguments]) -> _Arguments:
+    try:
+        return msgspec.json.decode(document, type=argument_type)
+    except msgspec.DecodeError as error:
+        raise RequestError(400, "InvalidRequest", f"invalid list of keys: {error}") from error
 
 
 def _is_valid(name: str) -> bool:
