@@ -6,6 +6,7 @@ import fcntl
 import gc
 import os
 import shutil
+import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -62,6 +63,8 @@ def pytest_sessionfinish(session):
 
 
 def pytest_configure(config):
+    # Under `nohup`, the tests' commands would inherit an ignored SIGHUP, and rightly keep it.
+    signal.signal(signal.SIGHUP, signal.SIG_DFL)
     # MPICH's waiting ranks otherwise spin, and most tests have more ranks than cores.
     os.environ.setdefault("MPIR_CVAR_ENABLE_HEAVY_YIELD", "1")
     # Where PYTHONDONTWRITEBYTECODE is set, every command would compile the package again.

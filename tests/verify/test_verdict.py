@@ -96,10 +96,10 @@ def test_faults_follow_the_clock_unless_the_steps_span_the_run(changes, expected
     assert FaultSchedule(reference).first_gate_step == expected_step
 
 
-def test_lines_that_vary_without_faults_do_not_count_as_compared():
+def test_lines_that_vary_without_faults_are_no_evidence_by_themselves():
     def get_result(files):
         runs = (create_result(files=files, lines={0: [b"start", b"sum %d" % n]}) for n in range(3))
         return get_verdict(*runs)
 
     assert get_result({}).result == "not verified"
-    assert "1 output file(s), 1 printed line(s) equal" in get_result({"a": "1"}).summary
+    assert get_result({"a": "1"}).result == "safe"

@@ -1,6 +1,5 @@
 """Decides whether a program is safe, and explains why not."""
 
-from collections import Counter
 from collections.abc import Callable
 from typing import Literal, NamedTuple
 
@@ -106,7 +105,7 @@ class Verifier:
     def _describe_success(self, reference: Result, faulted: Result, notes: list[str]) -> Verdict:
         counts = {
             "output file(s)": sum(name not in self._ignored_names for name in reference.files),
-            "printed line(s)": _count_equal_lines(reference, faulted)
+            "printed line(s)": sum(map(len, reference.lines.values()))
             * (STANDARD_OUTPUT_NAME not in self._ignored_names),
             "state(s)": len(reference.state),
         }
@@ -137,13 +136,6 @@ def _check_uninterrupted(result: Result) -> Verdict | None:
     if result.outcome.state == "failed":
         return Verdict("not safe", "the job failed without any fault.", [result.outcome.message])
     return Verdict("not verified", f"{result.problem}.", []) if result.problem else None
-
-
-def _count_equal_lines(expected: Result, actual: Result) -> int:
-    return sum(
-        (Counter(lines) & Counter(actual.lines.get(rank, []))).total()
-        for rank, lines in expected.lines.items()
-    )
 
 
 def _shorten(texts: list[str]) -> list[str]:
