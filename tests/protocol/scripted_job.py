@@ -70,11 +70,12 @@ class ScriptedJob:
         directives: The last directive that each node has received.
     """
 
-    def __init__(self, states=None, delegation=None, deadlines=(), **settings):
+    def __init__(self, states=None, delegation=None, deadlines=(), stage="steps", **settings):
         defaults = {"checkpoint_interval_seconds": 100.0, "store_interval_seconds": 1000.0}
         parameters = Parameters(group_count=GROUP_COUNT, group_size=1, **defaults | settings)
         leader = delegation.leader if delegation else Leader((2, 0), "node-0", "node-0")
-        tail = Record(index=5, kind="leader", leader=leader, commits=(create_commit(),))
+        commit = replace(create_commit(), stage=stage)
+        tail = Record(index=5, kind="leader", leader=leader, commits=(commit,))
         self.now, self.output, self.plan = 0.0, [], Plan(HEADER, ROUTES)
         self.states, self.directives, self.progress, self.deadlines = {}, {}, {}, dict(deadlines)
         self.measurements = MEASUREMENTS

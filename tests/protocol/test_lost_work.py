@@ -11,21 +11,21 @@ from tests.protocol.scripted_job import (
 )
 from tideover.protocol.messages import LostWork
 from tideover.protocol.records import KeepPolicy, Record
-from tideover.protocol.steps import Stage
+from tideover.protocol.steps import Stage, encode_step
 
 LOST_SECONDS, INTERRUPTED_STEP = 2.0, 1000
 
 
-def start_repeat(interrupted_step, call_count=0):
+def start_repeat(interrupted_word, call_count=0, stage="collectives"):
     """Return a job that has resumed after a rollback, with a request for a checkpoint."""
     lost_work = LostWork((1, 0, 30), LOST_SECONDS, call_count)
     states = {
         host: replace(
-            create_running_state(group), interrupted_step=interrupted_step, lost_work=lost_work
+            create_running_state(group), interrupted_word=interrupted_word, lost_work=lost_work
         )
         for group, host in enumerate(HOST_IDS)
     }
-    job = ScriptedJob(states)
+    job = ScriptedJob(states, stage=stage)
     assert job.coordinator.request_save(None, 0).is_repeating
     return job
 
@@ -71,11 +71,25 @@ def test_request_waits_for_a_slow_repeat_of_the_communication_calls():
 
 
 def test_request_waits_for_declared_steps_however_long_they_take():
-    job = start_repeat(COMMITTED_STEP + 1)
+    job = start_repeat(encode_step(Stage.STEPS, COMMITTED_STEP + 1), stage="steps")
     seconds = run_until_cut(
         job, lambda time: {"step": COMMITTED_STEP + (time > 60), "stage": Stage.STEPS}
     )
     assert 60 < seconds < 61
+
+
+def test_declared_steps_follow_the_interrupted_collectives():
+    """CORE-303."""
+    job = start_repeat(INTERRUPTED_STEP)
+    assert run_until_cut(job, lambda _: {"step": 1, "stage": Stage.STEPS}) < 1
+    progress = job.coordinator.request_save(None, 1)
+    assert (progress.required_step, progress.is_repeating) == (1, False)
+
+
+def test_collectives_do_not_stand_for_the_interrupted_declared_steps():
+    """CORE-303."""
+    job = start_repeat(encode_step(Stage.STEPS, 1))
+    assert run_until_cut(job, lambda time: {"step": COMMITTED_STEP + int(time)}) >= 90
 
 
 def test_keep_retains_no_checkpoint_inside_a_step():

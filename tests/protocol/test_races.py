@@ -307,7 +307,7 @@ def test_checkpoint_request_waits_until_survivors_report_their_interrupted_step(
     job.run_round()
     job.report_instance("node-1", phase="loading", generation=None)
     assert job.coordinator.request_save(None, 0).stored_step is None
-    job.report("node-1", interrupted_step=35)
+    job.report("node-1", interrupted_word=35)
     assert job.coordinator.request_save(None, 0).required_step == 35
 
 

@@ -301,10 +301,10 @@ class Instance:
         elif self._is_address_refused(bundle):
             self._host.deliver(events.LoadFailed(self.id, "address", "the address is in use"))
         else:
-            interrupted_step, self.image = get_step(self.image.word), bundle.image.create_copy()
+            interrupted_word, self.image = self.image.word, bundle.image.create_copy()
             self.position, self.is_hung, self._omitted_message = bundle.checkpoint_id, False, None
             self._host.deliver(
-                events.LoadDone(self.id, bundle.step, interrupted_step, bundle.digest)
+                events.LoadDone(self.id, bundle.step, interrupted_word, bundle.digest)
             )
 
     def _is_address_refused(self, bundle):

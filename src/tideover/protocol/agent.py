@@ -22,6 +22,7 @@ from tideover.protocol.messages import (
 from tideover.protocol.parameters import Parameters
 from tideover.protocol.records import JobFailure
 from tideover.protocol.risk import PAUSE_SHARE
+from tideover.protocol.steps import encode_step
 from tideover.protocol.store_probe import StoreProbe
 
 
@@ -55,7 +56,7 @@ class AgentState:
         self._error: JobFailure | None = None
         self._fault: NodeFault | None = None
         self._unusable_ids: tuple[str, ...] = ()
-        self._interrupted_step = 0
+        self._interrupted_word = 0
         self._lost_work = LostWork()
         # By instance and checkpoint, the last sampled call count before the capture.
         self._captured_calls: dict[str, dict[str, int]] = {}
@@ -74,7 +75,7 @@ class AgentState:
                 instance = self._instances[event.instance_id]
                 instance.handle(event)
                 self._update_captured_calls(event)
-                self._interrupted_step = max(self._interrupted_step, instance.interrupted_step)
+                self._interrupted_word = max(self._interrupted_word, instance.interrupted_word)
             case events.EvidenceSaved():
                 self.evidence_ids.discard(event.instance_id)
             case events.CommitsUnusable():
@@ -109,7 +110,7 @@ class AgentState:
         """Accept a directive, with the plan that preceded it if there is a new one."""
         self.directive, self._ballot = directive, ballot
         self.peer_deadlines = {key: now + seconds for key, seconds in directive.expiring_notices}
-        self._interrupted_step = max(self._interrupted_step, directive.interrupted_step)
+        self._interrupted_word = max(self._interrupted_word, directive.interrupted_word)
         self._lost_work = max(self._lost_work, directive.lost_work, key=lambda item: item.epoch)
         if self._is_stop_requested or directive.stopped_run_index is not None:
             self._is_stop_requested, self._stopped_run_index = False, directive.run_index
@@ -176,7 +177,7 @@ class AgentState:
             error=self._error,
             is_store_unreachable=self.store_probe.is_unreachable,
             is_draining=self._is_draining,
-            interrupted_step=self._interrupted_step,
+            interrupted_word=self._interrupted_word,
             stopped_run_index=self._stopped_run_index,
             quarantined_ids=self.directive.quarantined_ids,
             failure=self.directive.failure,
@@ -230,8 +231,8 @@ class AgentState:
         self._captured_calls.pop(instance_id, None)
         for sample in self._sample.progress:
             if sample.instance_id == instance_id and instance.report.phase == "running":
-                instance.note_interruption(sample.step)
-        self._interrupted_step = max(self._interrupted_step, instance.interrupted_step)
+                instance.note_interruption(encode_step(sample.stage, sample.step))
+        self._interrupted_word = max(self._interrupted_word, instance.interrupted_word)
         saves_evidence = self.directive.failure is not None
         if saves_evidence:
             self.evidence_ids.add(instance_id)

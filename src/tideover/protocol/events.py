@@ -166,7 +166,7 @@ class LoadDone(InstanceEvent, frozen=True):
     """`digest` is that of the bundle, after a load from a source."""
 
     step: int
-    interrupted_step: int
+    interrupted_word: int
     digest: str | None = None
 
 
@@ -197,10 +197,10 @@ class EndReached(InstanceEvent, frozen=True):
 
 
 class InstanceFailed(InstanceEvent, frozen=True):
-    """`step` is the lowest step that its ranks had reached, or 0 if that is unknown."""
+    """`word` is the lowest step word of its ranks, or 0 if that is unknown."""
 
     failure: Failure
-    step: int = 0
+    word: int = 0
 
 
 class BundleEvent(Event, frozen=True):

@@ -35,6 +35,7 @@ from tideover.protocol.messages import (
     Route,
 )
 from tideover.protocol.risk import MIN_OBSTACLE_SECONDS, OBSTACLE_FACTOR, RiskClock
+from tideover.protocol.steps import get_step
 
 
 class InstanceState:
@@ -43,7 +44,7 @@ class InstanceState:
     Attributes:
         report: The instance's state, as the coordinator sees it.
         unusable_id: A checkpoint that could not be loaded for lack of its output data.
-        interrupted_step: The highest step at which a rollback interrupted its ranks.
+        interrupted_word: The highest step word at which a rollback interrupted its ranks.
         risk_clock: Measures the time that its ranks have run since the newest commit.
     """
 
@@ -52,7 +53,7 @@ class InstanceState:
     ) -> None:
         self.report = InstanceReport(order.instance_id, order.group, launch_id, "starting")
         self.unusable_id: str | None = None
-        self.interrupted_step = 0
+        self.interrupted_word = 0
         self.risk_clock = RiskClock()
         self._id = order.instance_id
         self._group = order.group
@@ -90,9 +91,9 @@ class InstanceState:
                     checkpoint_id=checkpoint_id,
                     step=event.step,
                     digest=event.digest or digest,
-                    interrupted_step=event.interrupted_step if self._has_joined else None,
+                    interrupted_step=get_step(event.interrupted_word) if self._has_joined else None,
                 )
-                self.note_interruption(event.interrupted_step)
+                self.note_interruption(event.interrupted_word)
                 self._has_joined = False
             case events.LoadFailed(cause="address") if phase == "loading":
                 self._update(phase="held", refused_id=self._loading[0])
@@ -119,7 +120,7 @@ class InstanceState:
             case events.EndReached() if phase in ("running", "held"):
                 self._update(has_exited=True)
             case events.InstanceFailed() if phase != "failed":
-                self.note_interruption(event.step)
+                self.note_interruption(event.word)
                 self._release_incomplete_bundle()
                 is_in_load = phase == "loading"
                 is_first_load = is_in_load and not self._has_joined
@@ -127,10 +128,10 @@ class InstanceState:
                 self._update(phase="failed", failure=failure, pause=None, cut=None)
                 self._record(history.InstanceEnded, reason=event.failure.message)
 
-    def note_interruption(self, step: int) -> None:
-        """The ranks lose their state of `step`, which counts only if they ran in the job."""
+    def note_interruption(self, word: int) -> None:
+        """The ranks lose their state of `word`, which counts only if they ran in the job."""
         if self._has_joined:
-            self.interrupted_step = max(self.interrupted_step, step)
+            self.interrupted_word = max(self.interrupted_word, word)
 
     def stop(self, *, saves_evidence: bool) -> None:
         """Kill the ranks. With `saves_evidence`, upload their files."""

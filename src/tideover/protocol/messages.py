@@ -197,14 +197,14 @@ class LostWork(Value, frozen=True):
     Attributes:
         seconds: The ranks' running time; 0 if nothing is outstanding.
         call_count: The communication calls of the group that has made the most.
-        lapsed_step: An interrupted step that the program has not reached again, and need not.
+        lapsed_word: An interrupted step word that the program has not reached again, and need not.
         repeated_at: The epoch of the first checkpoint that includes the last lost work.
     """
 
     epoch: Epoch = NO_EPOCH
     seconds: float = 0.0
     call_count: int = 0
-    lapsed_step: int = 0
+    lapsed_word: int = 0
     repeated_at: Epoch = NO_EPOCH
 
 
@@ -222,7 +222,7 @@ class Directive(Message, frozen=True):
         may_return: The state at the end of `job.run` is saved, so it returns.
         is_dismissed: Nothing depends on this departing node any more.
         spare_group_bytes: For a spare, the size of the bundle that it may have to load; else 0.
-        interrupted_step: The highest of all nodes' `NodeState.interrupted_step`.
+        interrupted_word: The highest of all nodes' `NodeState.interrupted_word`.
         stopped_run_index: The current `Record.run_index`, if the user has asked to stop the job.
         spilled: Bundles that only wait for their flush, and are the first to leave the memory.
         released: Bundles of a retained checkpoint that the store has and nothing else needs.
@@ -249,7 +249,7 @@ class Directive(Message, frozen=True):
     is_dismissed: bool = False
     outcome: Outcome | None = None
     spare_group_bytes: int = 0
-    interrupted_step: int = 0
+    interrupted_word: int = 0
     stopped_run_index: int | None = None
     spilled: tuple[BundleKey, ...] = ()
     released: tuple[BundleKey, ...] = ()
@@ -479,7 +479,7 @@ class NodeState(Value, frozen=True):
         error: A failure on this node that must stop the job.
         is_store_unreachable: This node's store requests keep failing, or get no answer.
         is_draining: The user asked this node to leave as soon as the job can do without it.
-        interrupted_step: The highest step at which a rollback interrupted a rank of any node.
+        interrupted_word: The highest step word at which a rollback interrupted any rank.
             Every node repeats it, so that it outlives takeovers and coordinators.
         stopped_run_index: The run that this node was asked to stop, or else the last directive's.
             It names the run, so that a node that was paused meanwhile does not stop the next one.
@@ -503,7 +503,7 @@ class NodeState(Value, frozen=True):
     error: JobFailure | None = None
     is_store_unreachable: bool = False
     is_draining: bool = False
-    interrupted_step: int = 0
+    interrupted_word: int = 0
     stopped_run_index: int | None = None
     quarantined_ids: tuple[str, ...] = ()
     failure: tuple[int, JobFailure] | None = None

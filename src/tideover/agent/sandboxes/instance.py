@@ -297,7 +297,7 @@ class SandboxInstance:
 
         With `supply_pages` the bundle is partial, and has just been verified.
         """
-        interrupted_step = get_step(max(self.limit.get_steps()))
+        interrupted_word = max(self.limit.get_steps())
         load = BundleLoad(self._context.cache, bundle, supply_pages)
         try:
             await load.verify_pieces()
@@ -325,7 +325,7 @@ class SandboxInstance:
                 return
             self.cuts.is_at_boundary = restored.is_at_boundary
             digest = supply_pages and compute_bundle_digest(bundle.key, bundle.entries.result())
-            self._submit(events.LoadDone(self.instance_id, restored.step, interrupted_step, digest))
+            self._submit(events.LoadDone(self.instance_id, restored.step, interrupted_word, digest))
 
     async def _reset_ranks(self) -> None:
         if self._ended_incarnation:
@@ -400,8 +400,8 @@ class SandboxInstance:
             self.shadowing.end_shadow(failure.message)
         elif not (self._has_failed or self._is_stopped):
             self._has_failed = True
-            step = get_step(min(self.limit.get_steps()))
-            self._submit(events.InstanceFailed(self.instance_id, failure, step))
+            word = min(self.limit.get_steps())
+            self._submit(events.InstanceFailed(self.instance_id, failure, word))
 
     def _get_rank(self, rank: int) -> SandboxRank:
         return self.ranks[rank - self.ranks[0].rank]

@@ -68,7 +68,7 @@ class Directives:
             retained_ids=self._retention.list_ids(),
             committed_id=tail.newest_commit.checkpoint_id if tail.newest_commit else None,
             may_return=self._log.may_return(),
-            interrupted_step=self._recovery.lost_work.interrupted_step,
+            interrupted_word=self._recovery.lost_work.interrupted_word,
             lost_work=self._recovery.lost_work.state,
             expiring_notices=self._departures.list_expiring_notices(),
             stopped_run_index=tail.run_index if self._termination.is_stop_requested else None,

@@ -13,8 +13,8 @@ from tideover.protocol.coordinator.membership import Members
 from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.identifiers import NO_EPOCH, Epoch, parse_epoch
 from tideover.protocol.messages import LostWork, NodeState, Progress
-from tideover.protocol.records import Commit
-from tideover.protocol.steps import Stage
+from tideover.protocol.records import Commit, CommitStage
+from tideover.protocol.steps import Stage, encode_step, get_stage, get_step
 
 # The multiples of the lost running time for which the ranks run again: at least, and at most while
 # their steps or calls still rise towards the interrupted values.
@@ -22,12 +22,17 @@ MIN_REPEAT_FACTOR = 2
 MAX_REPEAT_FACTOR = 16
 
 
+def _encode_commit_step(stage: CommitStage, step: int) -> int:
+    return encode_step(Stage.COLLECTIVES if stage == "collectives" else Stage.STEPS, step)
+
+
 @dataclass(eq=False)
 class LostWorkTracker:
     """Every node repeats `state`. A new coordinator starts to time its repetition from 0.
 
     Attributes:
-        interrupted_step: The highest step at which a rollback interrupted a rank.
+        interrupted_word: The highest step word that the job is known to have reached. Any step of
+            `job.run` exceeds every count of the collectives before it.
     """
 
     _environment: Environment
@@ -35,8 +40,7 @@ class LostWorkTracker:
     _log: Log
     _map: RankMap
     state: LostWork = field(default_factory=LostWork)
-    interrupted_step: int = 0
-    _requested_collective_count: int = 0
+    interrupted_word: int = 0
     # What the running recovery loses, unless it restores the hold at which the ranks had stopped.
     _held_loss: tuple[str, LostWork] | None = None
     _revoked_ids: set[str] = field(default_factory=set)
@@ -52,8 +56,10 @@ class LostWorkTracker:
     @property
     def required_step(self) -> int:
         """The step that the job must reach again, or 0."""
-        step = self._get_highest_step()
-        return step if step > self.state.lapsed_step and self._repeated_at is None else 0
+        word = self.interrupted_word
+        has_lapsed = word <= self.state.lapsed_word or self._repeated_at is not None
+        is_passed = get_stage(word) == Stage.COLLECTIVES and self._map.get_stage()
+        return 0 if has_lapsed or is_passed else get_step(word)
 
     @property
     def is_outstanding(self) -> bool:
@@ -68,28 +74,33 @@ class LostWorkTracker:
         if self._repeated_at is not None and parse_epoch(commit.checkpoint_id) > self._repeated_at:
             return True
         return parse_epoch(commit.checkpoint_id) >= self.state.repeated_at and self._is_beyond(
-            commit.step, commit.checkpoint_id, is_declared=commit.stage == "steps"
+            self._get_commit_word(commit), commit.checkpoint_id, is_declared=commit.stage == "steps"
         )
 
     def is_repeated(self) -> bool:
         """Return whether a cut that starts now has all the lost work."""
-        is_declared = self._map.get_stage() == Stage.STEPS
+        stage, newest = self._map.get_stage(), self._log.tail.newest_commit
+        word = encode_step(min(stage, Stage.STEPS), self._map.get_job_step())
         return self._repeated_at is not None or self._is_beyond(
-            self._map.get_job_step(), None, is_declared=is_declared
+            max(word, self._get_commit_word(newest) if newest else 0),
+            None,
+            is_declared=stage == Stage.STEPS,
         )
 
     def note_node_state(self, state: NodeState) -> None:
         """Apply a member's report."""
-        self.note_step(state.interrupted_step)
+        self.note_word(state.interrupted_word)
         if state.lost_work.epoch > self.state.epoch:
             self.state = state.lost_work
 
-    def note_step(self, step: int, *, counts_collectives: bool = False) -> None:
-        """The job has reached `step`. A count of collectives lapses when steps are declared."""
-        if counts_collectives:
-            self._requested_collective_count = max(self._requested_collective_count, step)
-        else:
-            self.interrupted_step = max(self.interrupted_step, step)
+    def note_word(self, word: int) -> None:
+        """The job has reached the step word. The code after `job.run` counts as its last step."""
+        word = encode_step(min(get_stage(word), Stage.STEPS), get_step(word))
+        self.interrupted_word = max(self.interrupted_word, word)
+
+    def note_step(self, step: int, stage: CommitStage) -> None:
+        """The job has reached `step`. 0 stands for an unknown one."""
+        self.note_word(_encode_commit_step(stage, step) if step else 0)
 
     def note_rollback(self, hold_id: str | None) -> None:
         """The ranks lose their state. With `hold_id`, all of them had captured that hold."""
@@ -124,11 +135,11 @@ class LostWorkTracker:
         if not self.state.seconds or self._map.header.state != "running":
             return
         if newest is not None and self.is_included(newest):
-            step = self._get_highest_step()
-            lapsed_step = step if newest.step < step else self.state.lapsed_step
+            word = self.interrupted_word
+            lapsed_word = word if self._get_commit_word(newest) < word else self.state.lapsed_word
             repeated_at = parse_epoch(newest.checkpoint_id)
             epoch = self._environment.create_epoch()
-            self.state = LostWork(epoch, lapsed_step=lapsed_step, repeated_at=repeated_at)
+            self.state = LostWork(epoch, lapsed_word=lapsed_word, repeated_at=repeated_at)
             self._restart_repeat()
         elif self._repeated_at is None and (samples := self._list_running_samples()):
             timeout = self._environment.parameters.failure_timeout_seconds
@@ -137,16 +148,22 @@ class LostWorkTracker:
             if self._has_repeat_ended(max(sample.call_count for sample in samples)):
                 self._repeated_at = self._environment.create_epoch()
 
-    def _get_highest_step(self) -> int:
-        collective_count = 0 if self._map.get_stage() else self._requested_collective_count
-        return max(collective_count, self.interrupted_step)
+    def _get_commit_word(self, commit: Commit) -> int:
+        """A commit between `tideover.init` and `job.run` has the stage of the collectives."""
+        setup_word = encode_step(Stage.SETUP, commit.step)
+        if commit.stage == "collectives" and setup_word in (
+            self.interrupted_word,
+            self._map.get_lowest_word(),
+        ):
+            return setup_word
+        return _encode_commit_step(commit.stage, commit.step)
 
-    def _is_beyond(self, step: int, checkpoint_id: str | None, *, is_declared: bool) -> bool:
-        highest_step, held_loss = self._get_highest_step(), self._held_loss
+    def _is_beyond(self, word: int, checkpoint_id: str | None, *, is_declared: bool) -> bool:
+        highest_word, held_loss = self.interrupted_word, self._held_loss
         has_lost_hold = held_loss is not None and held_loss[0] != checkpoint_id
         if (self.state.seconds or has_lost_hold) and not is_declared:
-            return step > highest_step
-        return step >= highest_step or highest_step <= self.state.lapsed_step
+            return word > highest_word
+        return word >= highest_word or highest_word <= self.state.lapsed_word
 
     def _add_revocations(self) -> None:
         """The log has no running time, but the time between two records bounds it."""
@@ -157,13 +174,13 @@ class LostWorkTracker:
                 fallback = tail.newest_commit
                 seconds = commit.observed_seconds - (fallback.observed_seconds if fallback else 0.0)
                 held_seconds = self._held_loss[1].seconds if self._held_loss else 0.0
-                self.note_step(commit.step, counts_collectives=commit.stage == "collectives")
+                self.note_step(commit.step, commit.stage)
                 self._set_loss(self.state.seconds + held_seconds + seconds, self.state.call_count)
                 self._restart_repeat()
 
     def _set_loss(self, seconds: float, call_count: int) -> None:
         epoch = self._environment.create_epoch()
-        self.state = LostWork(epoch, seconds, call_count, self.state.lapsed_step, NO_EPOCH)
+        self.state = LostWork(epoch, seconds, call_count, self.state.lapsed_word, NO_EPOCH)
 
     def _restart_repeat(self) -> None:
         self._repeat_seconds, self._last_changes, self._repeated_at = 0.0, {}, None
@@ -171,7 +188,7 @@ class LostWorkTracker:
     def _list_running_samples(self) -> list[Progress]:
         """Return the samples if the ranks run, and no step of `job.run` remains to be reached."""
         samples, stage = list(filter(None, self._map.list_samples())), self._map.get_stage()
-        is_measured = stage == Stage.STEPS or (stage == Stage.SETUP and self.interrupted_step > 0)
+        is_measured = max(stage, get_stage(self.interrupted_word)) == Stage.STEPS
         if is_measured or len(samples) < len(self._map.plan.routes) or self._map.is_blocked():
             return []
         is_stopped = any(item.is_stopped or item.is_awaited for item in samples)

@@ -9,7 +9,7 @@ from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.messages import InstanceReport, Plan, PlanHeader, PlanState, Progress, Route
-from tideover.protocol.steps import Stage
+from tideover.protocol.steps import Stage, encode_step
 
 PlanChange = Literal["launch", "roll_back", "assign", "resume", "switch", "clear"]
 
@@ -110,6 +110,10 @@ class RankMap:
     def get_stage(self) -> Stage:
         """Return the lowest sampled stage of the routed instances."""
         return min((item.stage for item in self.list_samples() if item), default=Stage.COLLECTIVES)
+
+    def get_lowest_word(self) -> int:
+        """Return a step word that all routed instances have reached."""
+        return encode_step(self.get_stage(), self.get_lowest_step())
 
     def is_waiting_for_store(self) -> bool:
         """Return whether a file call waits for the store. Any rank may then wait for that call."""

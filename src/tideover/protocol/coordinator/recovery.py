@@ -21,6 +21,7 @@ from tideover.protocol.coordinator.termination import Termination
 from tideover.protocol.identifiers import parse_epoch
 from tideover.protocol.messages import PlanHeader, Route
 from tideover.protocol.records import Outcome
+from tideover.protocol.steps import encode_step
 
 
 @dataclass(eq=False)
@@ -156,7 +157,7 @@ class Recovery:
             self._have_ranks_ended = self._termination.outcome != Outcome("finished")
             self._note_interrupted_step()
         if hold := self._checkpoints.get_captured_hold():
-            self.lost_work.note_step(hold.summaries[0].step)
+            self.lost_work.note_word(encode_step(self._map.get_stage(), hold.summaries[0].step))
         self._checkpoints.release_ranks()
         self._takeovers.cancel_all()
 
@@ -221,7 +222,7 @@ class Recovery:
 
     def _note_interrupted_step(self) -> None:
         """Ranks that end without a load never report the step that they had reached."""
-        self.lost_work.note_step(self._map.get_lowest_step())
+        self.lost_work.note_word(self._map.get_lowest_word())
         if self._map.header.state == "running":
             hold = self._checkpoints.get_captured_hold()
             self.lost_work.note_rollback(hold.checkpoint_id if hold else self._find_common_hold())
