@@ -18,6 +18,7 @@ from tideover.filesystem.publication.paths import get_parent_paths, select_clash
 from tideover.filesystem.publication.receipts import ANNOUNCED, append_receipt, read_receipts
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
+from tideover.store.deletions import list_nested_jobs
 from tideover.store.keys import InvalidKeyError
 from tideover.store.output_access import OUTPUT_DIRECTORY_NAME
 
@@ -226,9 +227,16 @@ class FinalPublisher:
         A file without a receipt may be the user's, so it is moved and not deleted.
         """
         stored_paths = list_output_paths(self._store)
-        surplus = stored_paths.difference(self._tree.files)
-        surplus = select_share(surplus, group, group_count) | select_clashes(surplus, own_paths)
+        other_paths = stored_paths.difference(self._tree.files)
+        clashes = select_clashes(other_paths, own_paths)
+        surplus = select_share(other_paths, group, group_count) | clashes
         receipts = read_receipts(self._store, self._job_id) if surplus else {}
+        # A job that was started in output/ has its store there, and may be running.
+        unknown_keys = map(get_output_key, other_paths.difference(receipts) if surplus else ())
+        job_keys = tuple(list_nested_jobs(self._store, unknown_keys))
+        surplus = clashes | {
+            item for item in surplus if not get_output_key(item).startswith(job_keys)
+        }
 
         def remove_file(path: str) -> None:
             key = get_output_key(path)
