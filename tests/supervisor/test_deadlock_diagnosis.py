@@ -7,7 +7,7 @@ import pytest
 from tests.supervisor.test_cuts import add_program, read_tail
 
 PREAMBLE = """
-import os, signal, threading
+import fcntl, os, signal, threading
 from gate import pass_gate
 from mpi4py import MPI
 world = MPI.COMM_WORLD
@@ -81,3 +81,38 @@ world.recv()
     sandbox_job.gates.release()
     with pytest.raises(subprocess.TimeoutExpired):  # A diagnosis takes 2 failure timeouts.
         job.launcher.process.wait(12)
+
+
+LOCK_PROGRAM = """
+import mpi4py
+mpi4py.rc.thread_level = "funneled"
+{preamble}
+first, second = (os.open(name, os.O_RDWR | os.O_CREAT) for name in ("first", "second"))
+if world.rank == 0:
+    fcntl.flock(first, fcntl.LOCK_EX)
+    threading.Thread(target=lambda: (pass_gate(), fcntl.flock(first, fcntl.LOCK_UN))).start()
+    fcntl.flock(second, fcntl.LOCK_EX)
+world.Barrier()
+if world.rank == 1:
+    fcntl.flock(first, fcntl.LOCK_EX)
+world.Barrier()
+print("done", flush=True)
+if world.rank == 1:
+    fcntl.flock(second, fcntl.LOCK_EX)
+{final_wait}
+"""
+
+
+@pytest.mark.parametrize("final_wait", ["world.Barrier()", "fcntl.flock(first, fcntl.LOCK_EX)"])
+def test_wait_for_a_lock_is_a_deadlock_only_if_no_thread_can_release_it(sandbox_job, final_wait):
+    add_program(sandbox_job, LOCK_PROGRAM.format(preamble=PREAMBLE, final_wait=final_wait))
+    job = sandbox_job.job
+    sandbox_job.start(2, 1, "--failure-timeout", "3s", "--max-loss", "1h", "model.py")
+    sandbox_job.advance_to_gate(0)
+    with pytest.raises(subprocess.TimeoutExpired):
+        job.launcher.process.wait(10)
+    sandbox_job.gates.release()
+    assert job.launcher.wait() == 1
+    assert job.launcher.stdout == "done\n" * 2
+    assert "deadlock: no rank can continue" in job.launcher.stderr
+    assert f"rank 1: waiting for a lock on '{job.directory}/second'" in job.launcher.stderr

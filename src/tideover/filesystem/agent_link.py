@@ -80,7 +80,10 @@ class AgentLink:
         free_bytes = shutil.disk_usage(settings.work_directory).free
         disk_bytes = min(int(free_bytes * settings.disk_share), MAX_DISK_BYTES)
         half_bytes = settings.max_unstored_bytes // 2  # For dirty blocks, and for pending chunks.
-        self.waits = Waits(lambda cause: self._send(messages.Waiting(cause)))
+        self.waits = Waits(
+            lambda cause: self._send(messages.Waiting(cause)),
+            lambda: self._send(messages.LocksRefused()),
+        )
         self._pool = ChunkPool(
             self._call_agent, self.waits, settings.work_directory, disk_bytes, half_bytes
         )

@@ -161,6 +161,10 @@ class LinkLost(Message, frozen=True):
     group: int
 
 
+class LocksRefused(Message, frozen=True):
+    """Every wait for a lock has met a conflict since the previous such message."""
+
+
 class Waiting(Message, frozen=True):
     """A request waits. This is repeated every `waits.REPORT_SECONDS` while one does."""
 
@@ -305,6 +309,7 @@ ToAgent = (
     | RequestConnection
     | LinkLost
     | Waiting
+    | LocksRefused
     | Failed
     | Problem
     | Call

@@ -91,7 +91,10 @@ class FileSystem:
         )
         inodes = Inodes(context)
         directories, caches = Directories(context, inodes), PageCaches(context, inodes)
-        namespace, locks = Namespace(context, inodes, directories), Locks(context)
+        namespace, locks = (
+            Namespace(context, inodes, directories),
+            Locks(context, self._storage.waits),
+        )
         data = FileData(context, inodes, directories, caches)
         self._inodes, self._directories = inodes, directories
         self._listings = Listings(context, inodes, directories)

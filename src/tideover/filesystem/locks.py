@@ -21,6 +21,7 @@ from tideover.filesystem.lock_cycles import Owner, WaitId, closes_cycle
 from tideover.filesystem.peers import remote
 from tideover.filesystem.records import raise_errno
 from tideover.filesystem.tables import Table
+from tideover.filesystem.waits import Waits
 
 _MIN_POLL_SECONDS, _MAX_POLL_SECONDS = 0.001, 0.1
 
@@ -71,7 +72,8 @@ def _apply_request(locks: list[Lock], request: Lock) -> list[Lock]:
 
 
 class Locks:
-    def __init__(self, context: ServerContext) -> None:
+    def __init__(self, context: ServerContext, waits: Waits) -> None:
+        self._watch_wait = waits.watch_lock_wait
         self._context, self._call = context, context.peers.call
         self._held: dict[int, list[Lock]] = {}
         self._copies: Table[int, dict[int, list[Lock]]] = context.tables.open_table(
@@ -119,7 +121,8 @@ class Locks:
             self._waits[wait_id] = inode, request
         self._description_tids.discard(tid)
         try:
-            await self._wait_for_lock(wait_id, inode, request, interrupted)
+            with self._watch_wait() as note_refusal:
+                await self._wait_for_lock(wait_id, inode, request, interrupted, note_refusal)
         finally:
             self._waits.pop(wait_id, None)
 
@@ -144,11 +147,17 @@ class Locks:
         return not await self._call(home, self.arbitrate, inode, placement.group, request, True)
 
     async def _wait_for_lock(
-        self, wait_id: WaitId, inode: int, request: Lock, interrupted: asyncio.Event
+        self,
+        wait_id: WaitId,
+        inode: int,
+        request: Lock,
+        interrupted: asyncio.Event,
+        note_refusal: Callable[[], None],
     ) -> None:
         """A waiter has no state to save: a freeze interrupts its call, which then starts again."""
         delay_seconds, gate = _MIN_POLL_SECONDS, self._context.device.gate
         while not await gate.run_request(self.set_lock(inode, request)):
+            note_refusal()
             if wait_id in self._waits and self._holds_lock(request.owner):
                 owner = wait_id.group, request.owner
                 if await gate.run_request(closes_cycle(wait_id, owner, self._find_blocker)):

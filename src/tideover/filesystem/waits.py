@@ -29,8 +29,14 @@ REPORT_SECONDS = 0.5
 class Waits:
     """Reports the cause of the server's waits to the agent, periodically while they last."""
 
-    def __init__(self, report_wait: Callable[[WaitCause], None]) -> None:
-        self._report_wait = report_wait
+    def __init__(
+        self,
+        report_wait: Callable[[WaitCause], None],
+        report_locks: Callable[[], None] = lambda: None,
+    ) -> None:
+        self._report_wait, self._report_locks = report_wait, report_locks
+        self._lock_refusals: dict[object, bool] = {}  # By wait, since `_locks_reported_at`.
+        self._locks_reported_at = 0.0
         self._stopping_since: float | None = None
         self._wakers: set[asyncio.Future[None]] = set()
         self._counts: dict[WaitCause, int] = {"store": 0, "peer": 0}
@@ -59,6 +65,26 @@ class Waits:
             yield
         finally:
             self._counts[cause] -= 1
+
+    @contextlib.contextmanager
+    def watch_lock_wait(self) -> Iterator[Callable[[], None]]:
+        """Yield the function that a wait for a lock calls after each conflict."""
+        refusals, key = self._lock_refusals, object()
+        if not refusals:
+            self._locks_reported_at = time.monotonic()
+
+        def note_refusal() -> None:
+            refusals[key], now = True, time.monotonic()
+            if now - self._locks_reported_at >= REPORT_SECONDS and all(refusals.values()):
+                refusals.update(dict.fromkeys(refusals, False))
+                self._locks_reported_at = now
+                self._report_locks()
+
+        refusals[key] = False
+        try:
+            yield note_refusal
+        finally:
+            del refusals[key]
 
     async def wait_for_store(self, awaitable: Awaitable[Result]) -> Result:
         """Return the result of `awaitable`, or cancel it and fail with `REFUSAL_ERRNO`."""

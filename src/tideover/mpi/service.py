@@ -5,7 +5,7 @@ import functools
 import os
 import socket
 import struct
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Container, Iterable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -129,11 +129,16 @@ class MpiService:
         owner = self._ranks[rank].owner
         if owner is None or not self._ranks[rank].control_plane.allows_all_threads():
             return None
-        tids, waiter = {owner.plane.progress_tid}, owner.plane.first_waiter
-        while waiter:
-            tids.add(waiter.tid)
-            waiter = waiter.next
-        return owner.pid, tids - {0}
+        return owner.pid, _list_engine_threads(owner, has_waiters=True)
+
+    def list_engine_threads(self, waiting_ranks: Container[int]) -> set[int]:
+        """Return the threads that serve windows, and those of `waiting_ranks` that wait for MPI."""
+        return {
+            tid
+            for rank in self._ranks.values()
+            if rank.owner is not None
+            for tid in _list_engine_threads(rank.owner, has_waiters=rank.rank in waiting_ranks)
+        }
 
     def compute_balance(self, groups: Collection[int] | None = None) -> int:
         """Return the bytes written to `groups`, or to all, minus those read from them."""
@@ -404,6 +409,14 @@ class MpiService:
             else:
                 rank.handle_message(process, kind, argument)
         self._flush_notices(rank)
+
+
+def _list_engine_threads(process: Process, *, has_waiters: bool) -> set[int]:
+    tids, waiter = {process.plane.progress_tid}, process.plane.first_waiter
+    while waiter and has_waiters:
+        tids.add(waiter.tid)
+        waiter = waiter.next
+    return tids - {0}
 
 
 def _receive_bytes(connection: socket.socket) -> bytes | None:

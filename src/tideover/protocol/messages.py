@@ -389,6 +389,8 @@ class Progress(Value, frozen=True):
         lag_seconds: For a shadow, its source's running time since the shadow's position.
         call_count: The communication calls that the ranks have started since their last load.
         is_waiting_for_store: A file call of this group, or one that it serves, waits for the store.
+        has_lock_wait: A rank is blocked by a file lock, which any thread of the job may release.
+        idle_switch_count: How often the group's threads have left a CPU, if none of them can run.
     """
 
     instance_id: str
@@ -406,6 +408,8 @@ class Progress(Value, frozen=True):
     lag_seconds: float | None = None
     call_count: int = 0
     is_waiting_for_store: bool = False
+    has_lock_wait: bool = False
+    idle_switch_count: int | None = None
 
     @property
     def is_active(self) -> bool:

@@ -60,6 +60,31 @@ class BlockedCalls:
                 is_blocked = self._are_threads_idle(rank, *threads)
                 self._report(rank, description if is_blocked else None)
 
+    def examine_group(self, find_rank: Callable[[int], int | None]) -> messages.BlockedConfirmed:
+        """Tell whether any thread can run, since each may release a lock that a rank waits for.
+
+        The coordinator needs equal answers, between which no thread has run.
+        """
+        engine_tids, states = self._mpi.list_engine_threads(self._descriptions), []
+        try:
+            for pid in self._list_pids():
+                states += (process_states := list_thread_states([pid], engine_tids))
+                is_active = any(state.activity == "active" for state in process_states)
+                if is_active or self._has_timer(pid):
+                    return messages.BlockedConfirmed()
+        except OSError:
+            return messages.BlockedConfirmed()
+        lock_calls = {}
+        for state in states:
+            if state.activity == "lock":
+                if (rank := find_rank(state.tid)) is None:
+                    return messages.BlockedConfirmed()
+                lock_calls[rank] = f"waiting for a lock on {state.locked_path!r}"
+        return messages.BlockedConfirmed(sum(state.switch_count for state in states), lock_calls)
+
+    def _has_timer(self, pid: int) -> bool:
+        return self._is_alarm_armed(pid) or has_posix_timer(pid)
+
     def _are_threads_idle(self, rank: int, pid: int, engine_tids: set[int]) -> bool:
         """A waiting thread is idle if all helper processes are, and no timer can send a signal.
 
@@ -69,15 +94,14 @@ class BlockedCalls:
         try:
             if not (states := list_thread_states([pid], engine_tids)):
                 return True
-            if any(state.activity == "active" for state in states):
+            if any(state.activity in ("active", "lock") for state in states):
                 return False
-            pids = self._list_pids()
-            if any(map(self._is_alarm_armed, pids)) or any(map(has_posix_timer, pids)):
+            if any(map(self._has_timer, pids := self._list_pids())):
                 return False
             states += list_thread_states(sorted({*pids} - {*self._mpi.list_pids()}))
         except OSError:
             return False
-        if any(state.activity == "active" for state in states):
+        if any(state.activity in ("active", "lock") for state in states):
             return False
         self._idle_states[rank] = states
         if previous_states is not None:

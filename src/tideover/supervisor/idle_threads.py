@@ -1,30 +1,39 @@
 """Finds the threads that only another thread of the sandbox can wake. See proc_pid_syscall(5)."""
 
 import contextlib
+import fcntl
 import os
 import struct
 from collections.abc import Container, Iterable
 from typing import Literal, NamedTuple
 
+from tideover.filesystem.call_control import LOCK_DIRECTORY_IOCTL
 from tideover.support import procfs
-from tideover.support.libc import Call, read_memory
+from tideover.support.libc import Call, read_file_identity, read_memory
 
 _POLL_ENTRY = struct.Struct("i4x")  # struct pollfd
 _MAX_POLL_ENTRY_COUNT = 4096
+_LOCK_WAITS = (
+    (Call.FCNTL, fcntl.F_SETLKW),
+    (Call.FCNTL, fcntl.F_OFD_SETLKW),
+    (Call.IOCTL, LOCK_DIRECTORY_IOCTL),
+)
 
-Activity = Literal["active", "futex", "process"]
+Activity = Literal["active", "futex", "process", "lock"]
 
 
 class ThreadState(NamedTuple):
-    """What a thread waits for without a timeout: a futex, or the pipe or the exit of a process.
+    """What a thread waits for without a timeout: a futex, a lock, or a process's pipe or exit.
 
     Attributes:
         switch_count: How often it has left a CPU, if it waits.
+        locked_path: The file on whose lock it waits.
     """
 
     tid: int
     activity: Activity
     switch_count: int = 0
+    locked_path: str = ""
 
 
 def list_thread_states(
@@ -36,13 +45,19 @@ def list_thread_states(
         for tid in procfs.list_threads(pid):
             if tid in excluded_tids:
                 continue
-            activity, switch_count = _read_activity(pid, tid), 0
+            words = procfs.read_file(f"/proc/{pid}/task/{tid}/syscall").split()
+            activity: Activity = "active"  # It runs, or is blocked outside a system call.
+            switch_count, locked_path = 0, ""
+            if len(words) >= 7:
+                number, *arguments = (int(word, 0) for word in words[:7])
+                locked_path = _find_locked_path(pid, number, arguments)
+                activity = "lock" if locked_path else _classify_call(pid, number, arguments)
             if activity != "active":
                 status = procfs.read_status(tid)
                 switch_count = int(status["voluntary_ctxt_switches"])
                 if not status["State"].startswith("S"):  # A stopped thread shows its call too.
                     activity = "active"
-            states.append(ThreadState(tid, activity, switch_count))
+            states.append(ThreadState(tid, activity, switch_count, locked_path))
     return states
 
 
@@ -51,11 +66,17 @@ def has_posix_timer(pid: int) -> bool:
     return bool(procfs.read_file(f"/proc/{pid}/timers"))
 
 
-def _read_activity(pid: int, tid: int) -> Activity:
-    words = procfs.read_file(f"/proc/{pid}/task/{tid}/syscall").split()
-    if len(words) < 7:  # It runs, or is blocked outside a system call.
-        return "active"
-    number, *arguments = (int(word, 0) for word in words[:7])
+def _find_locked_path(pid: int, number: int, arguments: list[int]) -> str:
+    """Only the job's processes can hold the lock of a file that the file server has."""
+    descriptor, command = (argument & 0xFFFFFFFF for argument in arguments[:2])
+    link_path = b"/proc/%d/fd/%d" % (pid, descriptor)
+    is_wait = number == Call.FLOCK or (number, command) in _LOCK_WAITS
+    if is_wait and read_file_identity(link_path).device == read_file_identity(b"/").device:
+        return os.readlink(link_path).decode(errors="backslashreplace")
+    return ""
+
+
+def _classify_call(pid: int, number: int, arguments: list[int]) -> Activity:
     if number == Call.FUTEX:
         return "active" if arguments[3] else "futex"
     if number in (Call.WAIT4, Call.WAITID):

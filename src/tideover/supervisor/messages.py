@@ -266,7 +266,15 @@ class ConfirmBlocked(Message, frozen=True):
 
 
 class BlockedConfirmed(Message, frozen=True):
-    """Every `Blocked` that was due at the `ConfirmBlocked` has been sent."""
+    """Every `Blocked` that was due at the `ConfirmBlocked` has been sent.
+
+    Attributes:
+        idle_switch_count: How often all threads have left a CPU, if only MPI or a lock wakes any.
+        lock_calls: With that count, the wait for a file lock of each rank that has one.
+    """
+
+    idle_switch_count: int | None = None
+    lock_calls: dict[int, str] = {}
 
 
 class LinesRead(Message, frozen=True):

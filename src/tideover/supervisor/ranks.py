@@ -89,9 +89,14 @@ class RankTrees:
 
     def describe_process(self, pid: int) -> str:
         """Name the rank of `pid`, unless that process has left its rank's session."""
+        rank = self.find_rank(pid)
+        return f"a process of group {self._settings.group}" if rank is None else f"rank {rank}"
+
+    def find_rank(self, pid: int) -> int | None:
+        """Return the rank in whose session the process or thread `pid` is."""
         with contextlib.suppress(OSError, ValueError):
-            return f"rank {self._settings.first_rank + self.root_pids.index(os.getsid(pid))}"
-        return f"a process of group {self._settings.group}"
+            return self._settings.first_rank + self.root_pids.index(os.getsid(pid))
+        return None
 
     def launch(self) -> None:
         """Start the command for each rank."""

@@ -185,7 +185,7 @@ class Supervisor:
                 self._trees.stdin.supply(descriptors[0], is_truncated=message.is_truncated)
             case messages.ConfirmBlocked():
                 self._mpi.handle_events()
-                self._send(messages.BlockedConfirmed())
+                self._send(self._blocked_calls.examine_group(self._trees.find_rank))
             case messages.EndRanks():
                 self._end_ranks(None)
             case _:

@@ -61,6 +61,7 @@ class FileService:
         self._generation: Epoch | None = None
         self._is_held = self._is_stopping = False
         self._waited_at: dict[WaitCause, float] = {}
+        self._locks_refused_at = -math.inf
         self._link_watch: LinkWatch[tuple[int, bool]] = LinkWatch()
         self._end_shadow: Callable[[str], None] | None = None
         self._snapshot_lock = asyncio.Lock()
@@ -134,6 +135,10 @@ class FileService:
         since = time.monotonic() - MAX_MISSED_REPORTS * REPORT_SECONDS
         causes: tuple[WaitCause, ...] = ("store", "peer")
         return next((item for item in causes if self._waited_at.get(item, -math.inf) > since), None)
+
+    def are_locks_refused(self) -> bool:
+        """Return whether threads wait for locks, each of which has just met a conflict."""
+        return time.monotonic() - self._locks_refused_at < MAX_MISSED_REPORTS * REPORT_SECONDS
 
     def check_links(self) -> None:
         """Report the connections that move no data. Call this periodically."""
@@ -327,6 +332,8 @@ class FileService:
                     self._context.tasks.start(self._connect(self._link, route, event))
             case messages.LinkLost():
                 self._report_link_failure(self._plan.routes[event.group])
+            case messages.LocksRefused():
+                self._locks_refused_at = time.monotonic()
             case messages.Waiting():
                 self._waited_at[event.cause] = time.monotonic()
             case messages.Failed():

@@ -170,11 +170,18 @@ class SandboxInstance:
         ranks = ranks if self.links.generation is not None else []
         running = [rank for rank in ranks if not limit.is_reached(words[rank])]
         is_confirmed = cuts.is_stopped or not self._confirmation.is_overdue(now)
-        blocked = [rank for rank in running if rank.blocked_call and is_confirmed]
-        calls = [f"rank {rank.rank}: {rank.blocked_call}" for rank in blocked]
-        busy_ranks = tuple(
-            rank.rank for rank in running if not (rank.blocked_call and is_confirmed)
-        )
+        are_locks_refused = self.files.are_locks_refused()
+        answer = self._confirmation.answer
+        lock_calls = answer.lock_calls if are_locks_refused else {}
+        blocked = {
+            rank.rank: call
+            for rank in running
+            if is_confirmed and (call := lock_calls.get(rank.rank, rank.blocked_call))
+        }
+        calls = [f"rank {rank}: {call}" for rank, call in blocked.items()]
+        busy_ranks = tuple(rank.rank for rank in running if rank.rank not in blocked)
+        # A wait for a lock that the file server has not just refused may be about to end.
+        is_idle = is_confirmed and answer.lock_calls == lock_calls
         has_steps = get_stage(word) == Stage.STEPS or (word and not get_stage(word))
         if cuts.is_stopped or not (running and has_steps):
             self._timer.pause()
@@ -184,7 +191,9 @@ class SandboxInstance:
         if not is_waiting or word != self._sampled_word:
             self._active_at, self._sampled_word = now, word
         is_stalled = now - self._active_at > self._context.network.timeout_seconds / 2
-        if is_stalled and blocked and not cuts.is_stopped:
+        if not (is_stalled or are_locks_refused):
+            self._confirmation.forget_answer()
+        elif self.links.generation is not None and not cuts.is_stopped:
             self._confirmation.request_answer(now)
         exited_ranks = {rank.rank for rank in self.ranks if rank.has_exited}
         return Progress(
@@ -205,6 +214,8 @@ class SandboxInstance:
             lag_seconds=self.shadowing.lag_seconds,
             call_count=limit.count_calls(),
             is_waiting_for_store=self.files.get_wait_cause() == "store",
+            has_lock_wait=any(rank in lock_calls for rank in blocked),
+            idle_switch_count=answer.idle_switch_count if is_idle else None,
         )
 
     def _resume(self, generation: Epoch) -> None:
@@ -337,7 +348,7 @@ class SandboxInstance:
     def _handle_event(self, event: messages.Event) -> None:
         match event:
             case messages.BlockedConfirmed():
-                self._confirmation.end_request()
+                self._confirmation.end_request(event)
             case _ if self.shadowing.is_shadow:
                 self.shadowing.handle_event(event)
             case messages.LinesRead():

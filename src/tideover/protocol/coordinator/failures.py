@@ -4,6 +4,8 @@ import math
 from collections import Counter
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from tideover.protocol.coordinator.checkpoint import Checkpoints
 from tideover.protocol.coordinator.costs import Costs
 from tideover.protocol.coordinator.departures import Departures
@@ -317,6 +319,8 @@ class Failures:
         if header.state != "running" or is_stopped or not self._map.is_blocked():
             self._stall = None
             return
+        if not self._map.has_lock_wait():  # Then only threads that may call MPI matter.
+            samples = [replace(item, idle_switch_count=None) for item in samples]
         marker, now = (header.epoch, samples), self._environment.now
         if self._stall is None or self._stall[0] != marker:
             self._stall = (marker, now)
@@ -331,13 +335,11 @@ class Failures:
             return
         calls = [call for sample in samples for call in sample.blocked_calls]
         description = "; ".join(calls[:8]) + ("; ..." if calls[8:] else "")
-        self._termination.end_job(
-            Outcome(
-                "failed",
-                f"deadlock: no rank can continue and no message is in flight. {description}. "
-                "All ranks must make the same collective calls, and end at the same step",
-            )
-        )
+        advice = "All ranks must make the same collective calls, and end at the same step"
+        if self._map.has_lock_wait():
+            advice = "The holder of a file lock must not wait for a rank that waits for that lock"
+        message = f"deadlock: no rank can continue and no message is in flight. {description}"
+        self._termination.end_job(Outcome("failed", f"{message}. {advice}"))
 
     def _handle_stalled_links(self, pairs: list[tuple[int, int]]) -> None:
         """Roll back, which opens new connections. Evict one end of a link that stalls again.

@@ -119,9 +119,17 @@ class RankMap:
         """Return whether a file call waits for the store. Any rank may then wait for that call."""
         return any(item and item.is_waiting_for_store for item in self.list_samples())
 
+    def has_lock_wait(self) -> bool:
+        """Return whether a rank is blocked by a file lock."""
+        return any(item and item.has_lock_wait for item in self.list_samples())
+
     def is_blocked(self) -> bool:
         """Return whether ranks are blocked in calls, and none computes or waits for the runtime."""
         samples = self.list_samples()
+        if self.has_lock_wait() and any(
+            item and item.idle_switch_count is None for item in samples
+        ):
+            return False
         return all(item and not (item.busy_ranks or item.is_at_limit) for item in samples) and any(
             item and item.blocked_calls for item in samples
         )
