@@ -53,3 +53,18 @@ def test_waiting_thread_is_blocked_only_without_a_wake_source(activity, wake_sou
                 assert not any(update_calls() for _ in range(3))
         finally:
             kill_processes([psutil.Process(pid), *children])
+
+
+@pytest.mark.xfail(strict=True, reason="KB-34: a POSIX timer that is not armed hides a deadlock")
+def test_timer_that_is_not_armed_is_no_wake_source():
+    source = PROGRAM.format(wake_source=WAKE_SOURCES["posix timer"], wait=WAITS["process"])
+    with subprocess.Popen([sys.executable, "-c", source], stdout=subprocess.PIPE) as process:
+        try:
+            process.stdout.readline()
+            pids = [process.pid]
+            wait_until(lambda: list_thread_states(pids)[0].activity == "process", "the wait")
+            mpi = SimpleNamespace(list_engine_threads=lambda _: set())
+            calls = BlockedCalls(mpi, lambda: pids, lambda _: False, print)
+            assert calls.examine_group(lambda _: 0).idle_switch_count is not None
+        finally:
+            process.kill()

@@ -116,3 +116,18 @@ def test_wait_for_a_lock_is_a_deadlock_only_if_no_thread_can_release_it(sandbox_
     assert job.launcher.stdout == "done\n" * 2
     assert "deadlock: no rank can continue" in job.launcher.stderr
     assert f"rank 1: waiting for a lock on '{job.directory}/second'" in job.launcher.stderr
+
+
+def test_cycle_of_open_file_locks_is_named_and_gets_no_error(sandbox_job):
+    source = """
+import struct
+descriptor = os.open("data", os.O_RDWR | os.O_CREAT)
+for start in (world.rank, 1 - world.rank):
+    world.Barrier()
+    fcntl.fcntl(descriptor, fcntl.F_OFD_SETLKW, struct.pack("hhqqq", fcntl.F_WRLCK, 0, start, 1, 0))
+"""
+    add_program(sandbox_job, PREAMBLE + source)
+    sandbox_job.start(2, 1, "--failure-timeout", "3s", "model.py")
+    launcher = sandbox_job.job.launcher
+    assert launcher.wait() == 1
+    assert "rank 0: waiting for a lock on" in launcher.stderr
