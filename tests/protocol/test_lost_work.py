@@ -1,5 +1,6 @@
 """A request for a checkpoint after a rollback, where the ranks repeat other steps."""
 
+import pytest
 from msgspec.structs import replace
 
 from tests.protocol.scripted_job import (
@@ -90,6 +91,17 @@ def test_collectives_do_not_stand_for_the_interrupted_declared_steps():
     """CORE-303."""
     job = start_repeat(encode_step(Stage.STEPS, 1))
     assert run_until_cut(job, lambda time: {"step": COMMITTED_STEP + int(time)}) >= 90
+
+
+@pytest.mark.parametrize("epoch", [None, (1, 0, 20)], ids=["after_loss", "before_loss"])
+def test_only_a_request_before_the_loss_must_pass_its_own_step(epoch):
+    """CORE-305. The ranks wait at a gate beyond the interrupted step, so no time passes."""
+    job, step = start_repeat(INTERRUPTED_STEP), INTERRUPTED_STEP + 5
+    for host in HOST_IDS:
+        job.report_step(host, step, is_at_limit=True)
+        job.report(host)
+    job.run_round()
+    assert job.coordinator.request_save(epoch, step, True).is_repeating == (epoch is not None)
 
 
 def test_keep_retains_no_checkpoint_inside_a_step():

@@ -239,9 +239,12 @@ class Coordinator:
         seconds_at_risk: float = 0.0,
     ) -> SaveProgress:
         """Start or continue a request for a fresh checkpoint in the store."""
-        self._lost_work.note_step(required_step, "collectives" if counts_collectives else "steps")
         return self._save_requests.add_request(
-            epoch, seconds_at_risk, has_adopted=self._adoption.is_finished
+            epoch,
+            required_step,
+            "collectives" if counts_collectives else "steps",
+            seconds_at_risk,
+            has_adopted=self._adoption.is_finished,
         )
 
     def add_member(self, connection_id: str, hello: Hello, now: float) -> None:

@@ -31,7 +31,7 @@ class LostWorkTracker:
     """Every node repeats `state`. A new coordinator starts to time its repetition from 0.
 
     Attributes:
-        interrupted_word: The highest step word that the job is known to have reached. Any step of
+        interrupted_word: The highest step word at which the job has lost its state. Any step of
             `job.run` exceeds every count of the collectives before it.
     """
 
@@ -41,6 +41,7 @@ class LostWorkTracker:
     _map: RankMap
     state: LostWork = field(default_factory=LostWork)
     interrupted_word: int = 0
+    _requested_word: int = 0
     # What the running recovery loses, unless it restores the hold at which the ranks had stopped.
     _held_loss: tuple[str, LostWork] | None = None
     _revoked_ids: set[str] = field(default_factory=set)
@@ -56,7 +57,7 @@ class LostWorkTracker:
     @property
     def required_step(self) -> int:
         """The step that the job must reach again, or 0."""
-        word = self.interrupted_word
+        word = self._get_highest_word()
         has_lapsed = word <= self.state.lapsed_word or self._repeated_at is not None
         is_passed = get_stage(word) == Stage.COLLECTIVES and self._map.get_stage()
         return 0 if has_lapsed or is_passed else get_step(word)
@@ -94,13 +95,17 @@ class LostWorkTracker:
             self.state = state.lost_work
 
     def note_word(self, word: int) -> None:
-        """The job has reached the step word. The code after `job.run` counts as its last step."""
+        """The job was interrupted at `word`. The code after `job.run` counts as its last step."""
         word = encode_step(min(get_stage(word), Stage.STEPS), get_step(word))
         self.interrupted_word = max(self.interrupted_word, word)
 
-    def note_step(self, step: int, stage: CommitStage) -> None:
-        """The job has reached `step`. 0 stands for an unknown one."""
-        self.note_word(_encode_commit_step(stage, step) if step else 0)
+    def note_step(self, step: int, stage: CommitStage, *, is_interrupted: bool) -> None:
+        """The job has reached `step`, or 0 if unknown. With `is_interrupted`, before a loss."""
+        word = _encode_commit_step(stage, step) if step else 0
+        if is_interrupted:
+            self.note_word(word)
+        else:
+            self._requested_word = max(self._requested_word, word)
 
     def note_rollback(self, hold_id: str | None) -> None:
         """The ranks lose their state. With `hold_id`, all of them had captured that hold."""
@@ -135,7 +140,7 @@ class LostWorkTracker:
         if not self.state.seconds or self._map.header.state != "running":
             return
         if newest is not None and self.is_included(newest):
-            word = self.interrupted_word
+            word = self._get_highest_word()
             lapsed_word = word if self._get_commit_word(newest) < word else self.state.lapsed_word
             repeated_at = parse_epoch(newest.checkpoint_id)
             epoch = self._environment.create_epoch()
@@ -148,6 +153,9 @@ class LostWorkTracker:
             if self._has_repeat_ended(max(sample.call_count for sample in samples)):
                 self._repeated_at = self._environment.create_epoch()
 
+    def _get_highest_word(self) -> int:
+        return max(self.interrupted_word, self._requested_word)
+
     def _get_commit_word(self, commit: Commit) -> int:
         """A commit between `tideover.init` and `job.run` has the stage of the collectives."""
         setup_word = encode_step(Stage.SETUP, commit.step)
@@ -159,10 +167,10 @@ class LostWorkTracker:
         return _encode_commit_step(commit.stage, commit.step)
 
     def _is_beyond(self, word: int, checkpoint_id: str | None, *, is_declared: bool) -> bool:
-        highest_word, held_loss = self.interrupted_word, self._held_loss
+        highest_word, held_loss = self._get_highest_word(), self._held_loss
         has_lost_hold = held_loss is not None and held_loss[0] != checkpoint_id
         if (self.state.seconds or has_lost_hold) and not is_declared:
-            return word > highest_word
+            return word > self.interrupted_word and word >= highest_word
         return word >= highest_word or highest_word <= self.state.lapsed_word
 
     def _add_revocations(self) -> None:
@@ -174,7 +182,7 @@ class LostWorkTracker:
                 fallback = tail.newest_commit
                 seconds = commit.observed_seconds - (fallback.observed_seconds if fallback else 0.0)
                 held_seconds = self._held_loss[1].seconds if self._held_loss else 0.0
-                self.note_step(commit.step, commit.stage)
+                self.note_step(commit.step, commit.stage, is_interrupted=True)
                 self._set_loss(self.state.seconds + held_seconds + seconds, self.state.call_count)
                 self._restart_repeat()
 
@@ -188,7 +196,7 @@ class LostWorkTracker:
     def _list_running_samples(self) -> list[Progress]:
         """Return the samples if the ranks run, and no step of `job.run` remains to be reached."""
         samples, stage = list(filter(None, self._map.list_samples())), self._map.get_stage()
-        is_measured = max(stage, get_stage(self.interrupted_word)) == Stage.STEPS
+        is_measured = max(stage, get_stage(self._get_highest_word())) == Stage.STEPS
         if is_measured or len(samples) < len(self._map.plan.routes) or self._map.is_blocked():
             return []
         is_stopped = any(item.is_stopped or item.is_awaited for item in samples)

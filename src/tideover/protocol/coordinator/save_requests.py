@@ -10,7 +10,7 @@ from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.recovery import Recovery
 from tideover.protocol.identifiers import NO_EPOCH, Epoch, parse_epoch
-from tideover.protocol.records import Commit
+from tideover.protocol.records import Commit, CommitStage
 from tideover.protocol.status import SaveProgress
 
 # A request waits for a step boundary for this multiple of the longest recent step.
@@ -40,19 +40,27 @@ class SaveRequests:
     _has_discarded_steps: bool = False
 
     def add_request(
-        self, epoch: Epoch | None, seconds_at_risk: float, *, has_adopted: bool
+        self,
+        epoch: Epoch | None,
+        required_step: int,
+        stage: CommitStage,
+        seconds_at_risk: float,
+        *,
+        has_adopted: bool,
     ) -> SaveProgress:
         """Start a request if `epoch` is None, or continue it. Return its progress."""
         epoch, lost_work = epoch or self._environment.create_epoch(), self._recovery.lost_work
+        has_no_ranks = False
         if has_adopted and epoch not in self._known_epochs:
             self._known_epochs.add(epoch)
             self._awaited_at = self._environment.now
             header = self._map.header
-            if (
-                header.state in ("waiting", "launching")
-                or parse_epoch(header.launch_id or "") > epoch
-            ):
+            is_relaunched = parse_epoch(header.launch_id or "") > epoch
+            if has_no_ranks := is_relaunched or header.state in ("waiting", "launching"):
                 lost_work.add_loss(seconds_at_risk)  # No rank that ran at the call is left.
+        # A request after a loss must only reach its own step, since the job may have no next one.
+        is_interrupted = has_no_ranks or lost_work.state.epoch > epoch
+        lost_work.note_step(required_step, stage, is_interrupted=is_interrupted)
         stored = self._find_stored_commit(epoch) if has_adopted else None
         if stored is None:
             self._epoch = max(self._epoch or NO_EPOCH, epoch)
