@@ -63,7 +63,7 @@ def test_agent_with_a_wrong_secret_or_bucket_exits(job, minio):
     assert "bucket does not exist" in wrong_bucket.stderr
 
 
-def test_output_path_beyond_the_limit_of_s3_fails_the_job(job, minio):
+def test_output_path_beyond_the_limit_of_s3_is_shortened(job, minio):
     script = job.directory / "model.py"
     script.write_text(
         "import tideover\n"
@@ -73,8 +73,11 @@ def test_output_path_beyond_the_limit_of_s3_fails_the_job(job, minio):
         "path.parent.mkdir(parents=True)\n"
         "path.write_text('1')\n"
     )
-    assert job.start("--nodes", 1, "--spares", 0, script).wait() == 1
-    assert "the path of an output file is too long" in job.launcher.stderr
+    assert job.start("--nodes", 1, "--spares", 0, script).wait() == 0
+    store = open_store(job.store_location, JOB_NAME)
+    (key,) = store.list_keys("output")
+    assert key.startswith(f"output/{'x' * 160}~")
+    assert store.get(key) == b"1"
 
 
 def test_agent_waits_for_an_unavailable_store(job):
