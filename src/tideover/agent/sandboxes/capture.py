@@ -19,7 +19,11 @@ from tideover.support.tasks import gather_all, run_in_thread
 
 
 class Capture:
-    """Releases a buffer only after its writer has answered or exited."""
+    """Releases a buffer only after its writer has answered or exited.
+
+    Attributes:
+        is_written: The sandbox has done its part. The capture may still wait for the launcher.
+    """
 
     def __init__(
         self,
@@ -29,6 +33,7 @@ class Capture:
         incarnation: Incarnation,
         files: FileService,
     ) -> None:
+        self.is_written = False
         self._context = context
         self._request = request
         self._group = group
@@ -49,6 +54,7 @@ class Capture:
         task = asyncio.create_task(self._write_pieces())
         try:
             await asyncio.shield(task)
+            self.is_written = True
             await self._context.wait_for_lines()
         except BaseException:
             with contextlib.suppress(Exception):

@@ -61,7 +61,8 @@ class SandboxCuts:
     @property
     def is_awaited(self) -> bool:
         """Whether the sandbox owes the answer to a freeze or a capture."""
-        return self._awaits_freeze or self._lock.locked()
+        is_written = self._capture is not None and self._capture[0].is_written
+        return self._awaits_freeze or (self._lock.locked() and not is_written)
 
     def execute(self, instruction: instructions.InstanceInstruction) -> None:
         """Start to carry out an instruction that concerns the limit or the freeze."""
