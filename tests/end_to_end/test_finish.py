@@ -16,10 +16,11 @@ def test_job_finishes_without_the_final_flush_on_request(job):
 
 
 def test_error_in_the_final_publication_ends_a_job_that_skips_its_final_flush(job):
-    """The further directory's file needs `by-path` as a directory of the output."""
-    (directory := job.root / "further").mkdir()
-    end = f'(output_directory / "by-path").touch(); open("{directory}/summary.txt", "w").close()'
-    job.write_program(end=end, step_count=10)
-    launcher = job.start_model("--spares", 0, "--skip-final-flush", "--job-directory", directory)
+    """The store refuses an `output/` that is a link."""
+    job.write_program(step_count=10, is_held=True)
+    launcher = job.start_model("--spares", 0, "--skip-final-flush")
+    job.wait_until(lambda: job.gates.arrivals, "the last step")
+    job.output_path.symlink_to(job.root / "absent")
+    job.gates.release()
     assert launcher.wait() == 1
-    assert "summary.txt' would have the same path" in launcher.stderr
+    assert "output is a symbolic link" in launcher.stderr

@@ -7,6 +7,7 @@ import stat
 import pytest
 
 from tests.file_storage.harness import MIB, on_all_stores
+from tideover.store.keys import InvalidKeyError
 from tideover.store.output_access import share_output
 
 on_file_stores = pytest.mark.parametrize("store", ["directory", "file_server"], indirect=True)
@@ -120,6 +121,15 @@ async def test_users_links_are_moved_away(job, root):
     assert sorted(os.listdir(output)) == ["plots", "result", "year-1"]
     assert sorted(os.listdir(root / "unknown-output")) == ["dangling", "plots", "year-1"]
     assert (root / "unknown-output" / "year-1").read_bytes() == b"1"
+
+
+@on_file_stores
+async def test_linked_output_directory_stops_the_job_at_the_first_file(job, root):
+    group = await job.start()
+    (root / "output").symlink_to(job.directory)
+    await group.create_file("result", b"1")
+    with pytest.raises(InvalidKeyError, match="symbolic link"):
+        await job.commit()
 
 
 @on_all_stores

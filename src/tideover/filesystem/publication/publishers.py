@@ -107,6 +107,7 @@ class RunningPublisher:
                     check_guard(guard)
                     return ANNOUNCED
             except InvalidKeyError:
+                self._store.get_size(OUTPUT_DIRECTORY_NAME)  # It raises if that is a link itself.
                 return ANNOUNCED  # The user's file or link is in the way, until the finish.
             return self._get_receipt_version(file)
 
