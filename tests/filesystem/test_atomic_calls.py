@@ -121,9 +121,32 @@ def test_write_back_keeps_a_time_that_was_set_after_the_mapped_write(job, path):
     assert job[0].run("mapping.flush(); os.stat(path).st_mtime") == 1000
 
 
-@pytest.mark.parametrize(("group", "path"), [(0, "f"), (1, "f"), (0, "../private")])
-def test_time_of_a_mapped_write_does_not_depend_on_its_write_back(job, group, path):
-    job[0].run("Path(path).write_bytes(bytes(4096)); os.utime(path, (1000, 1000))", path=path)
+@pytest.mark.parametrize("path", ["shared", "../private"])
+def test_stat_keeps_the_pages_of_a_large_mapping(job, path):
+    job[0].run("Path(path).write_bytes(bytes(1 << 20)); f = os.open(path, os.O_RDWR)", path=path)
+    job[0].run(CONTROL_IMPORT)
+    job[0].run("send_command(Command.PREPARE_MAPPING, os.getpid(), os.fstat(f).st_ino)")
+    job[0].run("import resource; mapping = mmap.mmap(f, 0); mapping[0] = 1")
+    fault_count = job[0].run("resource.getrusage(resource.RUSAGE_SELF).ru_majflt")
+    job[0].run("for _ in range(100): os.stat(path); mapping[0] += 1")
+    assert job[0].run("resource.getrusage(resource.RUSAGE_SELF).ru_majflt") < fault_count + 100
+
+
+@pytest.mark.parametrize(
+    ("group", "path", "size"),
+    [
+        (0, "f", 4096),
+        (1, "f", 4096),
+        (0, "../private", 4096),
+        pytest.param(
+            *(0, "f", 1 << 20),
+            marks=pytest.mark.xfail(strict=True, reason="FIELD-10: a large file keeps its pages"),
+        ),
+    ],
+)
+def test_time_of_a_mapped_write_does_not_depend_on_its_write_back(job, group, path, size):
+    job[0].run("Path(path).write_bytes(bytes(size))", path=path, size=size)
+    job[0].run("os.utime(path, (1000, 1000))")
     job[0].run(f"{CONTROL_IMPORT}\nf = os.open(path, os.O_RDWR)")
     job[0].run("send_command(Command.PREPARE_MAPPING, os.getpid(), os.fstat(f).st_ino)")
     job[0].run("mapping = mmap.mmap(f, 0); mapping[0] = 1")

@@ -25,6 +25,8 @@ from tideover.filesystem.rename_races import RenameRaces
 
 _UNLIMITED_SECONDS = 1 << 30
 _SUPERVISOR_PID = 1
+# A `stat` writes back and drops the mapped pages of a file of up to this size, to fix its times.
+_MAX_WRITTEN_BACK_BYTES = 128 << 10
 _MAX_TIME_NS = (1 << 63) - 1
 
 
@@ -178,7 +180,8 @@ class NameRequests:
         # A request with a handle is for `read` or `lseek`, which need only the size.
         is_for_size = fuse.UINT32.unpack_from(request.body)[0] & fuse.GETATTR_FH
         if not is_for_size or is_private(request.inode) or known.get_input_path() is None:
-            needs_mtime = not is_for_size and request.pid != _SUPERVISOR_PID
+            is_small = known.attributes.size <= _MAX_WRITTEN_BACK_BYTES
+            needs_mtime = is_small and not is_for_size and request.pid != _SUPERVISOR_PID
             await self._refresh_attributes(request.inode, needs_mtime=needs_mtime)
         attributes = self._permit_execution(known.attributes)
         return fuse.pack_attributes_reply(attributes, self._get_timeout(request.inode))
