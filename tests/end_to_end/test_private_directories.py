@@ -54,12 +54,33 @@ def test_files_in_named_and_linked_caches_are_stored(job):
     names = ("MPLCONFIGDIR", "NUMBA_CACHE_DIR", "XDG_CACHE_HOME")
     (job.root / "home" / ".cache").symlink_to(job.root / "scratch")
     directories = " ".join(f"${name}" for name in names)
-    script = f"for path in {directories} ~/.cache ~/.model; do mkdir -p $path; echo >$path/a; done"
+    script = f"for path in {directories} ~/.cache; do mkdir -p $path; echo >$path/a; done"
     job.start(*OPTIONS, "sh", "-ec", script, **{name: str(job.root / name) for name in names})
     job.finish()
     assert read_temporary_files(job) == {
-        f"0{job.root}/{name}/a": b"\n" for name in (*names, "scratch", "home/.model")
+        f"0{job.root}/{name}/a": b"\n" for name in (*names, "scratch")
     }
+
+
+def test_changed_credentials_in_the_home_directory_are_not_stored(job):
+    home = job.root / "home"
+    (home / ".config").symlink_to(job.root / "scratch")
+    for name in (".netrc", ".config/credentials"):
+        (home / name).write_text("dummy")
+    script = "chmod 600 ~/.netrc; echo >>~/.config/credentials; mkdir ~/.tool; echo >~/.tool/token"
+    job.start(*OPTIONS, "sh", "-ec", script)
+    job.finish()
+    assert not job.output_path.with_name("temporary-files").exists()
+
+
+@pytest.mark.parametrize("name", [".scratch", ".cache"])
+def test_dot_link_does_not_make_a_directory_for_results_private(job, name):
+    """The target of `.cache` contains the launch directory, and that of `.scratch` does not."""
+    (job.root / "scratch" / "launch").mkdir()
+    (job.root / "home" / name).symlink_to(job.root / "scratch")
+    directory = job.root / "scratch" / "launch" if name == ".cache" else job.directory
+    launcher = job.start(*OPTIONS, "touch", job.root / "scratch" / "result", directory=directory)
+    assert (launcher.wait(), "--job-directory" in launcher.stderr) == (1, True), launcher.stderr
 
 
 def test_resume_with_another_tmpdir_keeps_the_first(job):
@@ -100,6 +121,25 @@ def test_argument_leads_to_the_hosts_shared_memory(job, staged_directory):
     job.start(*OPTIONS, "cp", staged_directory / "input", "result")
     job.finish()
     assert job.read_output() == {"result": b"staged"}
+
+
+@pytest.mark.parametrize(
+    "has_file",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, reason="FILE-303: with files it is a link")
+        ),
+    ],
+)
+def test_scratch_directory_in_shared_memory_is_a_directory(job, staged_directory, has_file):
+    (staged_directory / "inner").mkdir()
+    if not has_file:
+        (staged_directory / "input").unlink()
+    script = f"echo >{staged_directory}/inner/a; cp -r {staged_directory} copy"
+    job.start(*OPTIONS, "sh", "-ec", script)
+    job.finish()
+    assert job.read_output().get("copy/inner/a") == b"\n"
 
 
 @pytest.mark.xfail(strict=True, reason="FILE-201: a path that only a file names is the ranks' own")

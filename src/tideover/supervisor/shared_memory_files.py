@@ -26,9 +26,22 @@ def link_host_entries(settings: FileServerSettings, texts: Iterable[str]) -> Non
         names.update(os.listdir(host_directory))
     for name in sorted(names - {".", ".."}):
         if os.path.lexists(target := os.path.join(host_directory, name)):
-            os.symlink(target, os.path.join(SHARED_MEMORY_DIRECTORY, name))
+            path = os.path.join(SHARED_MEMORY_DIRECTORY, name)
+            if _has_only_directories(target):  # `cp -r`, `tar` and `rmtree` do not follow a link.
+                shutil.copytree(target, path)
+            else:
+                os.symlink(target, path)
     if directories:
         _DIRECTORY_LIST_PATH.write_bytes(b"\0".join(map(os.fsencode, directories)))
+
+
+def _has_only_directories(path: str) -> bool:
+    try:
+        return not os.path.islink(path) and all(
+            _has_only_directories(os.path.join(path, name)) for name in os.listdir(path)
+        )
+    except OSError:  # It is a file, or another user's directory.
+        return False
 
 
 def move_temporary_files(settings: FileServerSettings) -> None:

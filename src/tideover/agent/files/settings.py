@@ -1,6 +1,5 @@
 """Derives a file server's settings from the node's."""
 
-import contextlib
 import os
 from collections.abc import Mapping
 
@@ -23,6 +22,8 @@ UNSTORED_TIME_SHARE = 1 / 6
 ASSUMED_LINK_BYTES_PER_SECOND = 125e6
 MIN_UNSTORED_BYTES = 4 << 20
 PRIVATE_DIRECTORY_VARIABLES = ("TMPDIR", "XDG_CACHE_HOME", "NUMBA_CACHE_DIR", "MPLCONFIGDIR")
+# Those of the XDG specification. Another link may lead to a directory for results.
+_STANDARD_HOME_NAMES = (".cache", ".config", ".local")
 
 
 def _find_named_directories(variables: Mapping[str, str]) -> dict[str, str]:
@@ -30,27 +31,32 @@ def _find_named_directories(variables: Mapping[str, str]) -> dict[str, str]:
     return {name: os.path.realpath(variables[name]) for name in names}
 
 
-def _list_linked_directories(home_directory: str, shared_directories: tuple[str, ...]) -> list[str]:
-    """Return the targets of links such as `~/.cache`, unless they have another role."""
-    paths = []
-    with contextlib.suppress(OSError), os.scandir(home_directory) as entries:
-        paths = [
-            os.path.realpath(item) for item in entries if item.name[0] == "." and item.is_symlink()
-        ]
+def _find_linked_directories(
+    home_directory: str, shared_directories: tuple[str, ...]
+) -> dict[str, str]:
+    """Return the targets of links such as `~/.cache` by name, unless they have another role."""
+    links = {name: os.path.join(home_directory, name) for name in _STANDARD_HOME_NAMES}
+    paths = {name: os.path.realpath(link) for name, link in links.items() if os.path.islink(link)}
     other_directories = (*shared_directories, *list_read_only_directories())
-    return [
-        path
-        for path in filter(os.path.isdir, paths)
-        if not (is_below_any(path, other_directories) or is_below_any(home_directory, {path}))
-    ]
+    return {
+        name: path
+        for name, path in paths.items()
+        if os.path.isdir(path)
+        and not is_below_any(path, other_directories)
+        and not any(is_below_any(item, {path}) for item in (home_directory, *shared_directories))
+    }
 
 
 def create_server_settings(settings: NodeSettings, job_id: str, group: int) -> FileServerSettings:
     program, home_directory = settings.program, os.path.realpath(os.path.expanduser("~"))
     shared_directories = (program.launch_directory, *program.job_directories)
     private_directories = {*map(os.path.realpath, ("/tmp", "/var/tmp")), SHARED_MEMORY_DIRECTORY}
-    private_directories.update(_list_linked_directories(home_directory, shared_directories))
-    cache_directories = {os.path.join(home_directory, ".cache")}
+    linked_directories = _find_linked_directories(home_directory, shared_directories)
+    # Settings include credentials. But `~/.cache` may lead to a whole scratch directory.
+    settings_directories = {path for name, path in linked_directories.items() if name != ".cache"}
+    cache_directories = settings_directories - private_directories
+    cache_directories.add(os.path.join(home_directory, ".cache"))
+    private_directories.update(linked_directories.values())
     named_paths: set[str] = set()
     for variables in (os.environ, *(item.variables for item in program.list_commands())):
         named_directories = _find_named_directories(variables)

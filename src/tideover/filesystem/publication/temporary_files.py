@@ -22,12 +22,14 @@ def select_temporary_files(
 ) -> list[PublishedFile]:
     """Return the regular files outside the caches. The longest prefix of a path decides.
 
-    A path without a listed prefix has a dot name in the home directory, or an earlier node's.
+    A path without a listed prefix is in the TMPDIR of an earlier node.
     """
     is_cache = {b"": False} | {
         os.fsencode(os.path.join(path, "")): path in settings.cache_directories
         for path in (*settings.private_directories, *settings.cache_directories)
     }
+    if settings.home_directory:  # Its dot names have the user's credentials.
+        is_cache[os.fsencode(os.path.join(settings.home_directory, "."))] = True
     return [
         file
         for file in private_files
