@@ -34,6 +34,6 @@ A filter cannot be removed, so a process keeps it after its threads have ended, 
 
 ## What remains
 
-- A sibling can also dequeue a signal that has a handler, as POSIX permits. Stops make that more likely than without a tracer.
+- A sibling can also dequeue a signal that has a handler, as POSIX permits. Stops make that far more likely, so the tracer [passes most of them on](bugs/bug-rank-401-handler-in-another-thread.md).
 - The kernel restarts a relative sleep whose signal a sibling has taken, exactly. If no stop follows, captures wait for the end of that sleep.
 - `sendmmsg` has no remainder.

@@ -5,4 +5,4 @@ Found by an independent tester (a language model). With the default limit of 8 M
 - Cause: The runtime's mappings in a rank counted against `RLIMIT_MEMLOCK`. A restore also dropped the flag.
 - Fix: The tracer removes the flag from the call, whose result stays the same. Suspending it around the runtime's mappings is impossible: the kernel clears it only by locking or unlocking all mappings, and the engine maps memory at any time.
 - Test: `test_process_that_locks_its_future_mappings_is_captured`.
-- Cost: Later mappings are not locked, with and without faults. They can be swapped, and do not fail at the limit. `mlock` and `MCL_CURRENT` still lock.
+- The tracer [locks the program's later mappings itself](bug-rank-402-future-mappings-not-locked.md).

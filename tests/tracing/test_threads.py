@@ -9,19 +9,30 @@ from tests.namespaces.harness import PROGRAM_DIRECTORY, read_status, wait_until
 RUN_THREAD = "(thread := threading.Thread(target=int)).start(), thread.join()"
 
 
-@pytest.mark.parametrize("is_restored", [False, True])
-@pytest.mark.parametrize("source", ["child", "timer"])
-def test_ignored_signal_ends_no_call_early(driver, source, is_restored):
-    """RANK-108 and KB-11."""
+def count_wrong_rounds(driver, source_name, argument, is_restored):
     program_path = driver.launch_directory / "program"
-    command = ["gcc", "-O2", PROGRAM_DIRECTORY / "signal_races.c", "-pthread", "-o", program_path]
+    command = ["gcc", "-O2", PROGRAM_DIRECTORY / source_name, "-pthread", "-o", program_path]
     subprocess.run(command, check=True)
-    driver.start("./program", source)
+    driver.start("./program", argument)
     assert driver.read_value() == "started"
     if is_restored:
         driver.restore()
     driver.write_line()
-    assert driver.read_value() == 0
+    return driver.read_value()
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize("source", ["child", "timer"])
+def test_ignored_signal_ends_no_call_early(driver, source, is_restored):
+    """RANK-108 and KB-11."""
+    assert count_wrong_rounds(driver, "signal_races.c", source, is_restored) == 0
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize("waiting_thread", ["main", "other"])
+def test_handler_runs_in_the_thread_that_linux_chooses(driver, waiting_thread, is_restored):
+    """RANK-401."""
+    assert count_wrong_rounds(driver, "signal_targets.c", waiting_thread, is_restored) == 0
 
 
 def test_only_a_process_with_threads_has_the_second_filter(driver):

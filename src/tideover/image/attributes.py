@@ -30,6 +30,7 @@ def save_attributes(inspected: InspectedProcess, inspection: Inspection) -> Attr
         answers.barrier_commands,
         arch.list_permitted_components(answers.permitted_components),
         inspection.context.tracer.layout_stack_limits.get(pid),
+        inspection.context.tracer.memory_locks.future_flags.get(pid, 0),
     )
 
 
@@ -50,6 +51,7 @@ def restore_attributes(
 ) -> None:
     """Call before the memory and the descriptors are restored."""
     restoration.context.tracer.layout_stack_limits[process.pid] = get_stack_limits(attributes)[0]
+    restoration.context.tracer.memory_locks.set_flags(process.pid, attributes.future_lock_flags)
     restoration.pass_files(process.leader, [(attributes.working_directory, os.O_PATH)])
     batch = restoration.calls.get_batch(process.leader)
     batch.add_call(Call.FCHDIR, 0)

@@ -277,7 +277,12 @@ class Signals(Record):
 
 
 class Attributes(Record):
-    """`layout_stack_limit` is the soft RLIMIT_STACK at the exec of the address space, if known."""
+    """A process's settings.
+
+    Attributes:
+        layout_stack_limit: The soft RLIMIT_STACK at the exec of the address space, if known.
+        future_lock_flags: MCL_FUTURE and MCL_ONFAULT of mlockall(2).
+    """
 
     working_directory: int
     umask: int
@@ -289,6 +294,7 @@ class Attributes(Record):
     barrier_commands: list[int]
     permitted_components: list[int]
     layout_stack_limit: int | None = None
+    future_lock_flags: int = 0
 
 
 class ProcessState(Record):

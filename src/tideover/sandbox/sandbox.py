@@ -27,7 +27,7 @@ from tideover.sandbox import allowlist, confinement, isolation, mounts, namespac
 from tideover.sandbox.retainer_client import RetainerClient
 from tideover.sandbox.retainers import RetainerFactory
 from tideover.sandbox.settings import SAVED_DIRECTORIES, SandboxSettings, is_below_any
-from tideover.sandbox.thread_filter import create_thread_filter
+from tideover.sandbox.thread_filter import create_lock_filter, create_thread_filter
 from tideover.support.libc import Call, call_kernel, open_signal_descriptor
 from tideover.tracing.arch import Registers
 from tideover.tracing.tracer import Tracer
@@ -68,7 +68,9 @@ class Sandbox:
         root_directory: str = "/",
         cpu: VirtualCpu | None = None,
     ) -> None:
-        self.tracer = Tracer(self._describe_refusal, cpu, create_thread_filter())
+        self.tracer = Tracer(
+            self._describe_refusal, cpu, create_thread_filter(), create_lock_filter()
+        )
         self._is_isolated = False
         self.prepare_attachment: Callable[[int], None] = lambda tid: None
         self.saved_directories = SAVED_DIRECTORIES

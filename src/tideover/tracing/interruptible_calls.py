@@ -7,54 +7,33 @@ filter that reports these calls. See journal/thread-filter.md.
 """
 
 import functools
-import mmap
 import os
 import signal
 import stat
-from collections.abc import Callable, Iterable
-from typing import NamedTuple
+from collections.abc import Iterable
 
-from tideover.support.libc import PAGE_SIZE, Call, read_file_identity, write_memory
+from tideover.support.libc import Call, read_file_identity
 from tideover.tracing import arch, ptrace
 from tideover.tracing.arch import Registers
-from tideover.tracing.batch import DATA_ADDRESS, CallBatch
-from tideover.tracing.stopped import StoppedProcess, TracedTrees, run_batches
+from tideover.tracing.injected_calls import AddedFilter, inject_calls
+from tideover.tracing.stopped import StoppedProcess, TracedTrees
 from tideover.tracing.tracee import ExitHandler, RepeatedCall, Tracee
 from tideover.tracing.transfers import READ_CALLS, WRITE_CALLS, find_remainder
-from tideover.tracing.virtual_cpu import run_to_call_exit
 
 # The data of the second filter's SECCOMP_RET_TRACE, which the kernel prefers to the first one's.
 THREAD_FILTER_DATA = 0x100
-_FLAG_SYNCHRONIZE_THREADS = 1  # SECCOMP_FILTER_FLAG_TSYNC
-_ALL_SIGNALS = (1 << 64) - 1
-
-
-class ThreadFilter(NamedTuple):
-    """`encode` returns the `struct sock_fprog` and its program for an address, at most a page."""
-
-    flags: int
-    encode: Callable[[int], bytes]
-
-    def get_arguments(self, address: int) -> tuple[int, int, int]:
-        """Return those of seccomp(2), for SECCOMP_SET_MODE_FILTER."""
-        return 1, self.flags | _FLAG_SYNCHRONIZE_THREADS, address
 
 
 class InterruptibleCalls:
     """Installs `thread_filter`, and handles the calls that it reports."""
 
-    def __init__(self, trees: TracedTrees, thread_filter: ThreadFilter | None) -> None:
+    def __init__(self, trees: TracedTrees, thread_filter: AddedFilter | None) -> None:
         self._trees, self._filter = trees, thread_filter
 
     def install_in_restored(self, processes: Iterable[StoppedProcess]) -> None:
-        """Call once all `processes` exist, since a child would inherit the filter."""
-        threaded = [process for process in processes if len(process.threads) > 1]
-        if threaded:
+        if threaded := [process for process in processes if len(process.threads) > 1]:
             assert self._filter is not None
-            batch = CallBatch()
-            address = batch.add_data(self._filter.encode(DATA_ADDRESS))
-            batch.add_call(Call.SECCOMP, *self._filter.get_arguments(address))
-            run_batches((process.leader, batch.copy()) for process in threaded)
+            self._filter.install_in_restored(threaded)
 
     def repeat_woken_call(self, tracee: Tracee, registers: Registers, filter_data: int) -> bool:
         """Return whether the call is skipped, and made again after a return to user mode.
@@ -105,31 +84,15 @@ class InterruptibleCalls:
     def _install_before_clone(self, tracee: Tracee, registers: Registers) -> None:
         """Leave the process's only thread before its clone(2), or behind it with an error."""
         assert self._filter is not None
-        tid, owes_stop_signal = tracee.tid, False
-        call_address = registers.instruction_pointer - len(arch.SYSTEM_CALL_INSTRUCTION)
-
-        def run_call(number: int, *arguments: int) -> int:
-            nonlocal owes_stop_signal
-            arch.write_registers(tid, registers.prepare_call(call_address, number, arguments))
-            owes_stop_signal |= run_to_call_exit(self._trees.statuses, tid)
-            return arch.read_registers(tid).result
-
-        mask = ptrace.read_signal_mask(tid)
-        ptrace.write_signal_mask(tid, _ALL_SIGNALS)
-        run_call(Call.GETPID)  # This ends at the exit of the skipped clone.
-        protection, flags = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
-        if (result := run_call(Call.MMAP, 0, PAGE_SIZE, protection, flags, -1, 0)) >= 0:
-            write_memory(tid, address := result, self._filter.encode(address))
-            result = run_call(Call.SECCOMP, *self._filter.get_arguments(address))
-            run_call(Call.MUNMAP, address, PAGE_SIZE)
+        with inject_calls(self._trees.statuses, tracee, registers) as run_call:
+            run_call(Call.GETPID)  # This ends at the exit of the skipped clone.
+            result = self._filter.install_in_thread(tracee.tid, run_call)
         if result < 0:  # ENOMEM, which clone(2) can return too.
-            arch.write_registers(tid, registers._replace(result=result))
+            arch.write_registers(tracee.tid, registers._replace(result=result))
         else:
-            arguments = registers.arguments
-            arch.write_registers(tid, registers.prepare_call(call_address, Call.CLONE, arguments))
-        ptrace.write_signal_mask(tid, mask)
-        if owes_stop_signal:
-            os.kill(tracee.pid, signal.SIGSTOP)
+            address = registers.instruction_pointer - len(arch.SYSTEM_CALL_INSTRUCTION)
+            repeated = registers.prepare_call(address, Call.CLONE, registers.arguments)
+            arch.write_registers(tracee.tid, repeated)
 
 
 def _can_end_early(tid: int, registers: Registers) -> bool:

@@ -10,7 +10,7 @@ import msgspec
 
 from tideover.errors import CorruptDataError
 from tideover.support.libc import Call, read_memory, write_memory
-from tideover.tracing import arch, file_calls, kills, memory_locks, ptrace, shared_calls, waits
+from tideover.tracing import arch, file_calls, kills, ptrace, shared_calls, waits
 from tideover.tracing.alarms import ALARM_CALLS
 from tideover.tracing.arch import Registers
 from tideover.tracing.cpu_clocks import CpuClocks, CpuTimes
@@ -146,8 +146,6 @@ class ObservedCalls:
             address = registers.instruction_pointer - len(arch.SYSTEM_CALL_INSTRUCTION)
             arguments = (arch.SIGNAL_RETURN_MARKER,)
             arch.write_registers(tid, registers.prepare_call(address, number, arguments))
-        elif number == Call.MLOCKALL:
-            memory_locks.omit_future_flag(tracee, registers)
         elif number in TIMED_CALLS or (
             number in _SLEEPING_CALLS and not arch.REPORTS_INTERRUPTIONS
         ):

@@ -12,7 +12,9 @@ from tideover.tracing import ptrace
 from tideover.tracing.arch import Registers
 
 _SENDER = struct.Struct("iii4xiI")  # si_signo, si_errno, si_code, si_pid and si_uid of siginfo_t
-_SI_USER, _SI_QUEUE, _SI_TKILL = 0, -1, -6
+SI_USER, _SI_QUEUE, _SI_TKILL = 0, -1, -6
+# Only a negative si_code can be sent to another process. si_errno then has the original one.
+_SI_FORWARDED, _CODES = -0x7464, struct.Struct("4xii")
 _FIRST_QUEUED_SIGNAL = 32  # The kernel merges a lower signal into a pending one of its number.
 
 
@@ -20,10 +22,23 @@ def get_signal_number(info: bytes) -> int:
     return int.from_bytes(info[:4], "little")
 
 
+def encode_forwarded_info(info: bytes) -> bytes:
+    """Return what the tracer sends to pass `info`, whose si_errno is 0, to another thread."""
+    return info[:4] + struct.pack("ii", _CODES.unpack_from(info)[1], _SI_FORWARDED) + info[12:]
+
+
+def is_forwarded(info: bytes) -> bool:
+    return bool(_CODES.unpack_from(info)[1] == _SI_FORWARDED)
+
+
+def _decode_info(info: bytes) -> bytes:
+    return info[:4] + bytes(4) + info[4:8] + info[12:] if is_forwarded(info) else info
+
+
 def is_from_outside(info: bytes) -> bool:
     """The kernel clears si_pid if the sender has no pid in the receiver's namespace."""
     _, _, code, sender_pid, _ = _SENDER.unpack_from(info)
-    return code in (_SI_USER, _SI_QUEUE, _SI_TKILL) and sender_pid == 0
+    return code in (SI_USER, _SI_QUEUE, _SI_TKILL) and sender_pid == 0
 
 
 def has_handler(pid: int, number: int) -> bool:
@@ -58,7 +73,7 @@ class SignalFilter:
             info = read_memory(sender_pid, registers.arguments[2], ptrace.SIGNAL_INFO_BYTES)
             info = struct.pack("i", number) + info[4:]
         else:
-            info = _SENDER.pack(number, 0, _SI_USER, sender_pid, os.getuid())
+            info = _SENDER.pack(number, 0, SI_USER, sender_pid, os.getuid())
         for pid in pids:
             with contextlib.suppress(ProcessLookupError):
                 if _is_receiver(pid, sender_pid, target):
@@ -72,6 +87,8 @@ class SignalFilter:
 
     def filter_dequeued(self, pid: int, tid: int, info: bytes) -> bytes | None:
         """Return what the program gets for the signal that the stopped `tid` has dequeued."""
+        if is_forwarded(info):
+            return _decode_info(info)
         number, entries = get_signal_number(info), self._undelivered.get(pid, {})
         own_info = None
         if number in entries and number not in map(get_signal_number, _read_own_signals(tid, True)):
@@ -89,7 +106,7 @@ class SignalFilter:
         """Return the program's signals in the queue of the stopped `tid`, or of its process."""
         entries = self._undelivered.get(pid, {}) if is_shared else {}
         infos = (
-            entries.get(get_signal_number(info)) if is_from_outside(info) else info
+            entries.get(get_signal_number(info)) if is_from_outside(info) else _decode_info(info)
             for info in ptrace.read_queued_signals(tid, is_shared)
         )
         return [info for info in infos if info is not None]

@@ -19,11 +19,14 @@ from tideover.tracing.arch import BATCH_SYSTEM_CALL_OFFSET, Registers
 from tideover.tracing.batch import CONTROL_ADDRESSES, CallBatch
 from tideover.tracing.call_restarts import CallRestarts
 from tideover.tracing.fault_actions import FaultActions
-from tideover.tracing.interruptible_calls import InterruptibleCalls, ThreadFilter
+from tideover.tracing.injected_calls import AddedFilter
+from tideover.tracing.interruptible_calls import InterruptibleCalls
+from tideover.tracing.memory_locks import MemoryLocks
 from tideover.tracing.observed_calls import SENDING_CALLS, ObservedCalls
 from tideover.tracing.ptrace import Event, Request
 from tideover.tracing.queries import ProcessAnswers
-from tideover.tracing.signals import SignalFilter, has_handler, is_fatal
+from tideover.tracing.signal_targets import SignalTargets
+from tideover.tracing.signals import SignalFilter, has_handler, is_fatal, is_forwarded
 from tideover.tracing.statuses import StatusQueue
 from tideover.tracing.stopped import StoppedProcess, TracedTrees
 from tideover.tracing.tracee import Tracee
@@ -80,7 +83,8 @@ class Tracer:
         self,
         policy: CallPolicy,
         cpu: virtual_cpu.VirtualCpu | None = None,
-        thread_filter: ThreadFilter | None = None,
+        thread_filter: AddedFilter | None = None,
+        lock_filter: AddedFilter | None = None,
     ) -> None:
         self._policy, self._cpu = policy, cpu
         self._statuses, self._signals = StatusQueue(), SignalFilter()
@@ -90,6 +94,8 @@ class Tracer:
         self._restarts = CallRestarts(self._statuses)
         self._interruptible = InterruptibleCalls(self._trees, thread_filter)
         self._fault_actions = FaultActions(self._statuses)
+        self._signal_targets = SignalTargets()
+        self.memory_locks = MemoryLocks(self._statuses, lock_filter)
         self.layout_stack_limits: dict[int, int] = {}
         self.alarms = self._trees.alarms
         self.clock_cookie = self._calls.clocks.cookie
@@ -269,9 +275,12 @@ class Tracer:
         `scratch_directory` is a saved directory, in which the tracer creates files for the program.
         """
         self._calls.restore(data, scratch_directory)
-        self._interruptible.install_in_restored(self._trees.processes.values())
+        processes = self._trees.processes.values()
+        self._interruptible.install_in_restored(processes)
+        self.memory_locks.install_in_restored(processes)
+        self._signal_targets.read_children(processes)
         if self._cpu:
-            self._fault_actions.read_actions(processes := self._trees.processes.values())
+            self._fault_actions.read_actions(processes)
             virtual_cpu.enable_faulting(item for one in processes for item in one.threads.values())
 
     def _hold_threads(self, timeout_seconds: float, restarts_calls: bool) -> None:
@@ -400,6 +409,7 @@ class Tracer:
         for table in (self._tracees, self._refusals, self._vdso_exits, self._trees.processes):
             table.pop(tid, None)
         self.layout_stack_limits.pop(tid, None)
+        self.memory_locks.set_flags(tid, 0)
         self._fault_actions.forget_process(tid)
         self._root_pids.discard(tid)
         self._starting_pids.discard(tid)
@@ -440,12 +450,14 @@ class Tracer:
             shared_calls.end_append(tracee)  # Another thread's exec has killed the main thread.
             self._tracees[tid] = Tracee(tid, tid)
             self.layout_stack_limits[tid] = resource.prlimit(tid, resource.RLIMIT_STACK)[0]
+            self.memory_locks.set_flags(tid, 0)
             if self._cpu:
                 self._fault_actions.record_exec(tid)
                 virtual_cpu.enable_faulting_after_exec(self._statuses, tid)
             self._resume(self._tracees[tid])
         else:
             child = ptrace.read_event_message(tid)
+            self._signal_targets.record_child(child, tid)
             tracee.vfork_child = child if event == Event.VFORK else None
             if event != Event.VFORK_DONE and self._statuses.is_unreaped(child):
                 with contextlib.suppress(ProcessLookupError, FileNotFoundError):
@@ -489,8 +501,13 @@ class Tracer:
             self.affinities.begin_call(tracee, registers.call_number, registers.arguments[0])
         elif registers.call_number == Call.RT_SIGACTION and self._cpu:
             self._fault_actions.begin_call(tracee, registers)
+        elif registers.call_number == Call.KILL:
+            target, number = map(registers.get_int_argument, (0, 1))
+            if target in self._tracees:
+                self._signal_targets.record_kill(self._tracees[target], number)
         self._calls.begin_call(tracee, registers)
         self._interruptible.begin_call(tracee, registers, filter_data)
+        self.memory_locks.begin_call(tracee, registers, filter_data)
         kill_target = kills.find_kill_target(tracee.pid, registers)
         self._calls.record_kill(kill_target)
         if registers.call_number in ENDING_CALLS:
@@ -523,6 +540,9 @@ class Tracer:
             return
         registers = tracee.restore_registers()
         own_info = self._signals.filter_dequeued(tracee.pid, tid, info)
+        may_forward = not is_forwarded(info)
+        if own_info and may_forward and self._signal_targets.forward_signal(tracee, own_info):
+            own_info = None
         if own_info is not None and own_info != info:
             ptrace.send_request(Request.SETSIGINFO, tid, 0, own_info)
         # For a tracee the kernel also interrupts a call with a signal that is ignored.
