@@ -131,3 +131,25 @@ for start in (world.rank, 1 - world.rank):
     launcher = sandbox_job.job.launcher
     assert launcher.wait() == 1
     assert "rank 0: waiting for a lock on" in launcher.stderr
+
+
+def test_unread_message_of_a_rank_that_waits_for_a_lock_is_no_stalled_link(sandbox_job):
+    source = """
+import time
+descriptor = os.open("data", os.O_RDWR | os.O_CREAT)
+if world.rank == 0:
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+world.Barrier()
+if world.rank == 1:
+    os.mkdir("left_mpi")
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+while not os.path.exists("left_mpi"):
+    time.sleep(0.01)
+world.Barrier()
+"""
+    add_program(sandbox_job, PREAMBLE + source)
+    sandbox_job.start(2, 1, "--failure-timeout", "3s", "model.py")
+    launcher = sandbox_job.job.launcher
+    assert launcher.wait() == 1
+    assert "deadlock: no rank can continue" in launcher.stderr
+    assert "rank 1: waiting for a lock on" in launcher.stderr

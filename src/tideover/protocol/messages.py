@@ -360,7 +360,7 @@ class Traffic(Value, frozen=True):
     """The kernel's counts of the payload of an instance's connections to `peer_group`.
 
     Attributes:
-        undeliverable_bytes: The part of `unread_bytes` whose ranks have exited.
+        undeliverable_bytes: The part of `unread_bytes` whose ranks have exited or wait for a lock.
         is_connecting: A rank waits for a further connection.
     """
 

@@ -195,7 +195,8 @@ class SandboxInstance:
             self._confirmation.forget_answer()
         elif self.links.generation is not None and not cuts.is_stopped:
             self._confirmation.request_answer(now)
-        exited_ranks = {rank.rank for rank in self.ranks if rank.has_exited}
+        # In a deadlock, a rank that waits for a lock never reads its sockets again.
+        inactive_ranks = {rank.rank for rank in self.ranks if rank.has_exited} | {*lock_calls}
         return Progress(
             instance_id=self.instance_id,
             step=get_step(word),
@@ -209,7 +210,7 @@ class SandboxInstance:
             or self.link_pause.is_awaited
             or bool(self._incarnation and self._incarnation.is_awaited)
             or bool(self._ended_incarnation and not self._ended_incarnation.exit_code.done()),
-            traffic=self.links.measure_traffic(exited_ranks) if is_stalled else None,
+            traffic=self.links.measure_traffic(inactive_ranks) if is_stalled else None,
             step_count=limit.get_step_count(),
             lag_seconds=self.shadowing.lag_seconds,
             call_count=limit.count_calls(),

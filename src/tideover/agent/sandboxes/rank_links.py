@@ -164,12 +164,15 @@ class RankLinks:
         if route is not None and message.route_change_count == self._route_change_count:
             self.report_failure(route)
 
-    def measure_traffic(self, exited_ranks: Collection[int]) -> tuple[Traffic, ...] | None:
-        """Return the byte counts per peer group, or None if the kernel does not have them."""
+    def measure_traffic(self, inactive_ranks: Collection[int]) -> tuple[Traffic, ...] | None:
+        """Return the byte counts per peer group, or None if the kernel does not have them.
+
+        `inactive_ranks` do not read their sockets.
+        """
         traffic = []
         for group in sorted({*self._sockets, *+self._connecting_counts}):
             try:
-                rows = [_count_bytes(item, exited_ranks) for item in self._sockets.get(group, ())]
+                rows = [_count_bytes(item, inactive_ranks) for item in self._sockets.get(group, ())]
             except (OSError, struct.error):
                 return None
             sent, received, unread, undeliverable = map(sum, zip((0,) * 4, *rows, strict=True))
@@ -254,7 +257,7 @@ def _has_ended(connection: socket.socket) -> bool:
         return not isinstance(error, BlockingIOError)
 
 
-def _count_bytes(connection: _Connection, exited_ranks: Collection[int]) -> tuple[int, ...]:
+def _count_bytes(connection: _Connection, inactive_ranks: Collection[int]) -> tuple[int, ...]:
     """Return how many bytes were written, have arrived, are unread, and will never be read."""
     data = connection.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
     acknowledged_bytes, received_bytes = _TCP_INFO.unpack(data)
@@ -264,5 +267,5 @@ def _count_bytes(connection: _Connection, exited_ranks: Collection[int]) -> tupl
     )
     # Linux counts the SYN of the initiator as an acknowledged byte, and that of the acceptor not.
     sent_bytes = acknowledged_bytes + queued_bytes - connection.is_initiator
-    undeliverable_bytes = unread_bytes if connection.rank in exited_ranks else 0
+    undeliverable_bytes = unread_bytes if connection.rank in inactive_ranks else 0
     return sent_bytes, received_bytes, unread_bytes, undeliverable_bytes
