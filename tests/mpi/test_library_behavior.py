@@ -177,3 +177,88 @@ def test_other_types_with_the_same_bytes_are_accepted(library, tmp_path):
     sides = "0, MPI_INT", "16, MPI_BYTE", "2, MPI_LONG", "1, MPI_C_DOUBLE_COMPLEX"
     statements = "".join(f"{{ {GATHER % side}; }}" for side in sides) + 'puts("done")'
     assert run_ranks([build_statements(library, tmp_path, statements)], 2, 1) == ["done\n"] * 2
+
+
+@pytest.mark.parametrize(
+    "side",
+    ["4, MPI_INT", "2, MPI_COMPLEX", "1, empty"],
+    ids=["integers", "complex numbers", "empty type"],
+)
+@use_libraries(MPICH_5)
+def test_blocks_of_the_expected_size_may_have_other_numbers(library, side, tmp_path):
+    statements = f"""double data[2] = {{rank + 1, rank + 3}}, all[4] = {{0}};
+        MPI_Datatype empty;
+        MPI_Type_contiguous(0, MPI_INT, &empty);
+        MPI_Type_commit(&empty);
+        int counts[] = {{{0 if "empty" in side else 2}, 2}}, offsets[] = {{0, 2}};
+        struct {{ int count; MPI_Datatype type; }} own = {{{side}}};
+        if (rank && own.type == empty) own.count = 2, own.type = MPI_DOUBLE;
+        MPI_Gatherv(data, own.count, own.type, all, counts, offsets, MPI_DOUBLE, 0, world);
+        data[1] = 0;
+        MPI_Scatterv(all, counts, offsets, MPI_DOUBLE, data, own.count, own.type, 0, world);
+        all[3] = 0;
+        MPI_Allgatherv(data, own.count, own.type, all, counts, offsets, MPI_DOUBLE, world);
+        printf("%g %g", all[2], all[3])"""
+    assert run_ranks([build_statements(library, tmp_path, statements)], 2, 1) == ["2 4"] * 2
+
+
+@use_libraries(MPICH_5)
+def test_last_collective_without_data_may_be_unmatched(library, tmp_path):
+    statements = 'if (!rank) MPI_Bcast(&value, 0, MPI_INT, 0, world); puts("done")'
+    assert run_ranks([build_statements(library, tmp_path, statements)], 2, 1) == ["done\n"] * 2
+
+
+@use_libraries(MPICH_5, OPEN_MPI_5)
+def test_routine_waits_for_all_ranks_as_in_its_library(library, tmp_path):
+    is_mpich = library is MPICH_5
+    call = "MPI_Win_set_info(window, info)" if is_mpich else "MPI_Comm_disconnect(&duplicate)"
+    statements = f"""int print_name(MPI_Comm owner, int key, void *name, void *state) {{
+            return puts(name) < 0;
+        }}
+        MPI_Comm duplicate; MPI_Win window; MPI_Info info;
+        MPI_Comm_dup(world, &duplicate);
+        MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, print_name, &value, NULL);
+        MPI_Comm_set_attr(duplicate, value, "deleted");
+        MPI_Win_create_dynamic(MPI_INFO_NULL, world, &window);
+        MPI_Info_create(&info);
+        if (!rank) fclose(fopen("started", "w"));
+        while (rank && access("released", F_OK)) usleep(1000);
+        {call};
+        if (access("released", F_OK)) puts("early");
+        if (duplicate != MPI_COMM_NULL) MPI_Comm_free(&duplicate);
+        MPI_Win_free(&window)"""
+    command = [build_statements(library, tmp_path, statements)]
+    with MpiJob(command, 2, 1, working_directory=tmp_path) as job:
+        job.wait_until((tmp_path / "started").exists)
+        job.serve_once(0)  # Rank 0 has withdrawn its report of the previous call.
+        job.wait_until(lambda: job.blocked.get(0))
+        (tmp_path / "released").touch()
+
+        assert job.finish() == ["deleted\n"] * 2
+
+
+@use_libraries(MPICH_5, OPEN_MPI_5)
+def test_error_without_a_communicator_uses_the_handler_of_the_world(library, tmp_path):
+    statements = """MPI_Comm_set_errhandler(world, MPI_ERRORS_RETURN);
+        MPI_Request request = MPI_REQUEST_NULL;
+        printf("%d", !MPI_Start(&request))"""
+    check_output(library, build_statements(library, tmp_path, statements), tmp_path, "0")
+
+
+@use_libraries(MPICH_5)
+def test_communicator_whose_handler_is_unset_uses_that_of_the_world(library, tmp_path):
+    statements = """MPI_Comm duplicate;
+        MPI_Comm_dup(world, &duplicate);
+        %s;
+        MPI_Comm_set_errhandler(world, MPI_ERRORS_RETURN);
+        printf("%%d", !MPI_Send(&value, 1, MPI_INT, 9, 0, duplicate))"""
+    check_output(library, build_statements(library, tmp_path, statements % ""), tmp_path, "0")
+    setting = "MPI_Comm_set_errhandler(duplicate, MPI_ERRORS_ARE_FATAL)"
+    with pytest.raises(RankError, match="MPI_ERR_RANK"):
+        run_ranks([build_statements(library, tmp_path, statements % setting)], 1)
+
+
+@use_libraries(MPICH_5)
+def test_nonblocking_barrier_may_be_unmatched(library, tmp_path):
+    statements = 'MPI_Request request; if (!rank) MPI_Ibarrier(world, &request); puts("done")'
+    assert run_ranks([build_statements(library, tmp_path, statements)], 2, 1) == ["done\n"] * 2

@@ -8,7 +8,6 @@ from tideover.transport.engine.matching import is_same_call
 from tideover.transport.engine.state import Engine, Header, Operation
 from tideover.transport.messages import (
     ACKNOWLEDGEMENT_CONTEXT,
-    CALL_CODES,
     describe_call,
     describe_envelope,
 )
@@ -70,8 +69,9 @@ def find_unreceived_message(engine: Engine) -> Operation | None:
     }
     for message in _iterate_messages(engine):
         header = message.header
-        # A program may leave a nonblocking barrier unmatched, to detect its own termination.
-        is_checked = header.context % 2 and header.call & 0xFF != CALL_CODES["Barrier"]
+        # Programs leave a nonblocking barrier unmatched to detect their own termination, and both
+        # libraries return at once from a call without data, which other ranks may therefore omit.
+        is_checked = header.context % 2 and header.size
         if is_checked and (header.context, header.tag) not in pending:
             return message
     return None

@@ -258,7 +258,7 @@ def prepare_movement(plane: Plane, call: Call, route: Route) -> Request:
     is_vector = max(inputs.form, outputs.form) >= VECTOR_FORM or algorithm >= NEIGHBOR_EXCHANGE
     block_size = -1 if is_vector or plane.error else _measure_block(plane, inputs, outputs)
     has_type = is_vector and not is_inter and not plane.error
-    element_type = _find_element_type(plane, route, inputs, outputs) if has_type else -1
+    element_type = _find_element_type(plane, route, inputs, outputs, rank) if has_type else -1
     if plane.error:
         return Request(0)
     request = create_request(plane, communicator)
@@ -286,12 +286,19 @@ def _get_element_type(route: Route, side: _Side) -> int:
 
 
 @native
-def _find_element_type(plane: Plane, route: Route, inputs: _Side, outputs: _Side) -> int:
+def _measure_own_block(route: Route, side: _Side, rank: int) -> int:
+    return _get_count(side, route, rank) * side.datatype.size
+
+
+@native
+def _find_element_type(plane: Plane, route: Route, inputs: _Side, outputs: _Side, rank: int) -> int:
     """Return the type for the signature of a call whose ranks cannot compare their sizes."""
     if route.variant == ALLTOALL or route.variant == NEIGHBOR_EXCHANGE:
         return -1  # Each pair of ranks may have other types.
     sent_type, received_type = _get_element_type(route, inputs), _get_element_type(route, outputs)
-    if not is_same_element(sent_type, received_type):
+    if not is_same_element(sent_type, received_type) and (
+        _measure_own_block(route, inputs, rank) != _measure_own_block(route, outputs, rank)
+    ):
         set_error(plane, ELEMENT_ERROR, 0)
     return max(sent_type, received_type)
 

@@ -133,7 +133,7 @@ def enter_engine(call: Call) -> int:
         call.result = call.request = call.completed_count = call.combining_request = 0
         call.scratch = call.scratch_size = call.state_size = call.handler_stage = 0
     if call.stage != START_STAGE or not repeat_query(plane, call, route):
-        plane.error, plane.error_communicator = 0, constants.COMM_SELF
+        plane.error, plane.error_communicator = 0, 0
         handle_notices(plane)
         if plane.is_stopping or plane.engine.log or plane.replay:
             action = _continue_shadowed_call(plane, call, route)
@@ -361,7 +361,7 @@ def _wait_for_call(plane: Plane, call: Call, route: Route, is_resumed: bool) -> 
         if plane.replay and call.request and call.stage == WAIT_STAGE:
             skip_mark(plane.replay, get_request(plane, call.request))
         advance_wait(plane, call, wait)
-        plane.error, plane.error_communicator = 0, constants.COMM_SELF  # Another thread's.
+        plane.error, plane.error_communicator = 0, 0  # Another thread's.
     end_wait(wait)
     if action != ENTER_AGAIN and (has_waited or is_resumed):
         withdraw_blocked_report(plane)

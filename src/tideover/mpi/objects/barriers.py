@@ -39,6 +39,8 @@ def _find_communicator(context: Context, result: Any) -> int | None:
     # A program may make the other one of these two calls on only some ranks.
     if name == ("File_sync" if context.is_open_mpi else "File_set_info"):
         return context.tables.files[arguments[0]].communicator
+    if name == "Win_set_info" and not context.is_open_mpi:
+        return context.tables.windows[arguments[0]].communicator
     return None
 
 
@@ -52,6 +54,14 @@ def create_final_barrier(context: Context, result: Any) -> Invoke | None:
     if (handle := _find_communicator(context, result)) is None:
         return None
     return Invoke("Barrier", (handle,), state=encode_state(_IN_BARRIER))
+
+
+def create_disconnection_barrier(context: Context, handle: int) -> Invoke | None:
+    """Open MPI's MPI_Comm_disconnect starts with one, since `handle` is invalid at its end."""
+    is_due = context.call.name == "Comm_disconnect" and not context.call.stage
+    if is_due and context.is_open_mpi and context.tables.has_barriers:
+        return Invoke("Barrier", (handle,), state=encode_state())
+    return None
 
 
 def has_passed_final_barrier(context: Context) -> bool:

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from tideover.mpi.calls import Callback, Fatal, Invoke, Scratch
 from tideover.mpi.interface.abi import HANDLES, UNDEFINED, ErrorClass
-from tideover.mpi.objects import attributes, errors
+from tideover.mpi.objects import attributes, barriers, errors
 from tideover.mpi.objects.context import (
     Context,
     MpiError,
@@ -44,6 +44,8 @@ def add_communicator(
     remote_members: tuple[int, ...],
     error_handler: int,
     topology: Topology | None = None,
+    *,
+    is_handler_unset: bool = False,
 ) -> int:
     """Return MPI_COMM_NULL unless the rank is in `members`. `keys` are equal on all members."""
     tables, world_rank = context.tables, context.call.rank
@@ -53,6 +55,7 @@ def add_communicator(
     errors.retain_error_handler(tables, error_handler)
     communicator = Communicator(handle, 0, members, members.index(world_rank), error_handler)
     communicator.topology, communicator.remote_members = topology, remote_members
+    communicator.is_handler_unset = is_handler_unset
     communicator.context = hash_integers((*keys, *communicator.all_members))
     tables.communicators[handle] = communicator
     return handle
@@ -75,7 +78,13 @@ def create_communicator(
         check_intracommunicator(parent)
     keys = parent.context, sequence_key, count_creation(parent, sequence_key)
     return add_communicator(
-        context, keys, members, remote_members or (), parent.error_handler, topology
+        context,
+        keys,
+        members,
+        remote_members or (),
+        parent.error_handler,
+        topology,
+        is_handler_unset=parent.is_handler_unset,
     )
 
 
@@ -215,9 +224,11 @@ def create_within_group(context: Context, parent: Communicator, group: Group, ta
 
 
 @register_handler("Comm_free", "Comm_disconnect")
-def free_communicator(context: Context, communicator: Communicator) -> int | Callback:
+def free_communicator(context: Context, communicator: Communicator) -> int | Callback | Invoke:
     is_predefined = communicator.handle in (HANDLES["COMM_WORLD"], HANDLES["COMM_SELF"])
     check_argument(not is_predefined, "A predefined communicator cannot be freed.", ErrorClass.COMM)
+    if barrier := barriers.create_disconnection_barrier(context, communicator.handle):
+        return barrier
     if callback := attributes.delete_attributes(context, communicator):
         return callback
     remove_communicator(context, communicator)

@@ -89,7 +89,14 @@ def create_intercommunicator(
     remote_members = _decode_members(words, local.members)
     count_creation(local, 0)
     keys = sorted((key, words[0]))
-    return add_communicator(context, keys, local.members, remote_members, local.error_handler)
+    return add_communicator(
+        context,
+        keys,
+        local.members,
+        remote_members,
+        local.error_handler,
+        is_handler_unset=local.is_handler_unset,
+    )
 
 
 def _add_named_communicator(

@@ -70,6 +70,7 @@ class Communicator(Struct, omit_defaults=True):
     attributes: By keyval, oldest first.
     attached_buffer: Its address and size.
     remote_members: The other group of an intercommunicator.
+    is_handler_unset: `error_handler` is the initial one, or inherited from such a communicator.
     """
 
     handle: int
@@ -84,6 +85,7 @@ class Communicator(Struct, omit_defaults=True):
     hints: dict[bytes, bytes] = {}
     attached_buffer: tuple[int, int] | None = None
     remote_members: tuple[int, ...] = ()
+    is_handler_unset: bool = False
 
     @property
     def all_members(self) -> tuple[int, ...]:
@@ -271,7 +273,7 @@ def create_tables(rank: int, rank_count: int) -> Tables:
         ("COMM_SELF", 4, (rank,)),
     ):
         communicator = Communicator(HANDLES[name], context, members, members.index(rank))
-        communicator.name = f"MPI_{name}".encode()
+        communicator.name, communicator.is_handler_unset = f"MPI_{name}".encode(), True
         tables.communicators[communicator.handle] = communicator
     tables.groups[HANDLES["GROUP_EMPTY"]] = Group(HANDLES["GROUP_EMPTY"], ())
     entries = {b"maxprocs": str(rank_count).encode()}

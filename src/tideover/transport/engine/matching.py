@@ -171,18 +171,26 @@ def is_same_element(first: int, second: int) -> bool:
 
 @native
 def is_same_call(first: Header, second: Header) -> bool:
-    """Compare two signatures."""
-    difference = first.call ^ second.call
-    if difference and is_same_element(_get_element_type(first), _get_element_type(second)):
-        difference &= ~_ELEMENT_TYPE_MASK
+    """Compare two signatures, apart from their element types."""
+    difference = (first.call ^ second.call) & ~_ELEMENT_TYPE_MASK
     return not difference and first.call_size == second.call_size
+
+
+@native
+def _is_expected_message(message: Header, expected: Header, capacity: int) -> bool:
+    """A message that fills its block exactly may have any element type."""
+    if not is_same_call(message, expected):
+        return False
+    return message.size == capacity or is_same_element(
+        _get_element_type(message), _get_element_type(expected)
+    )
 
 
 @native
 def _accept_message(engine: Engine, receive: Operation, peer: Peer, message: Header) -> bool:
     """Return False after an error, which leaves `receive` incomplete for ever."""
     expected, capacity = receive.header, receive.capacity
-    if expected.call and not is_same_call(message, expected):
+    if expected.call and not _is_expected_message(message, expected, capacity):
         report_error(engine, MISMATCH_ERROR, peer.rank, message, expected, capacity)
         return False
     if capacity != ANY_SIZE and message.size > capacity:
