@@ -83,6 +83,12 @@ def test_dot_link_does_not_make_a_directory_for_results_private(job, name):
     assert (launcher.wait(), "--job-directory" in launcher.stderr) == (1, True), launcher.stderr
 
 
+@pytest.mark.xfail(strict=True, reason="FILE-122: only ~/.cache, ~/.config and ~/.local may link")
+def test_write_through_any_dot_link_is_private(job):
+    (job.root / "home" / ".tool").symlink_to(job.root / "scratch")
+    assert job.start(*OPTIONS, "sh", "-ec", "echo >~/.tool/a").wait() == 0
+
+
 def test_resume_with_another_tmpdir_keeps_the_first(job):
     first, second = job.root / "scratch" / "1001", job.root / "scratch" / "1002"
     first.mkdir()

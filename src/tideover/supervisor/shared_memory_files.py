@@ -22,12 +22,12 @@ def link_host_entries(settings: FileServerSettings, texts: Iterable[str]) -> Non
     host_directory = settings.uncovered_root + SHARED_MEMORY_DIRECTORY
     directories = settings.shared_memory_directories
     names = {name for text in (*texts, *directories) for name in _ENTRY_NAME.findall(text)}
-    if SHARED_MEMORY_DIRECTORY in directories:
-        names.update(os.listdir(host_directory))
-    for name in sorted(names - {".", ".."}):
+    other_names = os.listdir(host_directory) if SHARED_MEMORY_DIRECTORY in directories else ()
+    for name in sorted(names.union(other_names) - {".", ".."}):
         if os.path.lexists(target := os.path.join(host_directory, name)):
             path = os.path.join(SHARED_MEMORY_DIRECTORY, name)
-            if _has_only_directories(target):  # `cp -r`, `tar` and `rmtree` do not follow a link.
+            # `cp -r`, `tar` and `rmtree` do not follow a link. Other programs' trees may vanish.
+            if name in names and _has_only_directories(target):
                 shutil.copytree(target, path)
             else:
                 os.symlink(target, path)
