@@ -11,9 +11,12 @@
 The node that finds it tries these copies, each against the digest: its file servers' caches and its held pieces; those of the other groups' nodes; the published files;
 the pieces of all stored checkpoints; the inbox. It writes a valid one back to the store. An import and an export read the copies in the store, and write nothing.
 
+A loss needs more proof than a repair, since a revocation is permanent: `job.json` is readable before and after the search, the chunk fails three more reads, and a listing lacks it or a copy under another key is invalid too. A failed request repeats all of that.
+
 Without a copy, the node reads the tables of each store commit, reports those that need the chunk as unusable, and ends its instance. The coordinator revokes them, as it does for a lost piece.
 The tables of a memory commit are spread over other nodes, so it always counts as unusable. The damaged object is moved to `claims/JOB_ID/files/damaged/`, since an upload skips a key that has the right size.
 It is not deleted, because another node may just have repaired it, or the fault may be in the path to the store.
 
 **What remains.** The job never restores the earlier checkpoints of `--keep`, so it starts again if both of the newest need the chunk. The job's copy of an input that has changed or gone cannot be computed again, and its loss stops the job by name.
+The nodes' caches end with the ranks, so the final publication cannot use them (OPS-404).
 A published file is a source only if the published files have the whole chunk.

@@ -408,3 +408,21 @@ def test_static_pages_of_a_damaged_pack_are_read_from_another_checkpoint(tmp_pat
 
     job = FlushedJob(tmp_path, KeepPolicy(5))
     asyncio.run(run())
+
+
+@pytest.mark.xfail(strict=True, reason="KB-6: a kept checkpoint's damaged pack is not rewritten")
+def test_damaged_pack_of_an_earlier_checkpoint_is_rewritten(tmp_path):
+    async def run():
+        await job.capture(change_odd_pages(0))
+        for number in range(1, 7):
+            await job.flush(change_odd_pages(number))
+        earlier_id = job.list_kept_ids()[2]
+        paths = job.list_packs(earlier_id)
+        path = next(path for path in paths if not path.name.startswith(f"{earlier_id}."))
+        data = damage_pages(path)
+        for number in range(7, 27):  # Enough for the verification of every reused pack.
+            await job.flush(change_odd_pages(number))
+        assert path.read_bytes() == data
+
+    job = FlushedJob(tmp_path, KeepPolicy(100))
+    asyncio.run(run())

@@ -1,11 +1,12 @@
 """KB-5: a chunk that is damaged in the store is repaired, or computed again."""
 
 import random
+import re
 
 import pytest
 
 from tests.harness.model import WAIT_FOR_GATE
-from tests.harness.operations import require_success
+from tests.harness.operations import list_store_steps, require_success
 from tideover.filesystem.content.chunks import compute_digest, get_chunk_key
 
 FIELD = random.Random(0).randbytes(1 << 19)
@@ -22,12 +23,8 @@ if comm.rank == 0:
 OPTIONS = ("--spares", 0, "--store-interval", "1h")
 
 
-def stop_and_damage_chunk(job, end):
-    """Leave intact only the published copy of the field. Return the expected output."""
-    job.write_program(step=WRITE_FIELD + WAIT_FOR_GATE, end=end)
-    job.step_seconds = 0
-    expected, launcher = job.run_reference(), job.start_model(*OPTIONS)
-    job.wait_for_step(30)
+def wait_for_publication(job):
+    """Add store checkpoints until the field is in its chunk and in output/, and in no piece."""
 
     def is_only_published():
         require_success(job.try_command("checkpoint"), "the store has a checkpoint")
@@ -36,6 +33,15 @@ def stop_and_damage_chunk(job, end):
         return job.store.get("output/field") == job.store.get(KEY) == FIELD and not is_in_piece
 
     job.wait_until(is_only_published, "the upload and the publication of the field")
+
+
+def stop_and_damage_chunk(job, end):
+    """Leave intact only the published copy of the field. Return the expected output."""
+    job.write_program(step=WRITE_FIELD + WAIT_FOR_GATE, end=end)
+    job.step_seconds = 0
+    expected, launcher = job.run_reference(), job.start_model(*OPTIONS)
+    job.wait_for_step(30)
+    wait_for_publication(job)
     job.run_command("stop")
     launcher.wait()
     job.store.put(KEY, FIELD[::-1])
@@ -60,3 +66,43 @@ def test_lost_chunk_is_computed_again(job, reader):
     job.assert_output(launcher, expected)
     assert "no other copy is left" in launcher.stderr
     assert job.store.get(KEY) == FIELD
+    job.check_history()  # OPS-403: it took the revocations for violations.
+
+
+@pytest.mark.xfail(strict=True, reason="OPS-404: the caches end before the final publication")
+def test_final_publication_repairs_a_chunk_from_the_cache(job):
+    job.write_program(step=WRITE_FIELD + WAIT_FOR_GATE)
+    job.step_seconds = 0
+    expected, launcher = job.run_reference(), job.start_model(*OPTIONS)
+    job.wait_for_step(30)
+    wait_for_publication(job)
+    for key in ("output/field", KEY):
+        job.store.put(key, FIELD[::-1])
+    job.assert_output(launcher, expected)
+    assert "revoking" not in launcher.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="KB-5: the fallback skips the earlier checkpoints of --keep")
+def test_lost_chunk_falls_back_to_an_earlier_kept_checkpoint(job):
+    step = """
+import random
+field_path = output_directory / "field"
+if comm.rank == 1 and not field_path.exists() and gate.is_open(0):
+    field_path.write_bytes(random.Random(0).randbytes(1 << 19))
+"""
+    job.write_program(step=step + WAIT_FOR_GATE, end=COPY_FIELD)
+    job.step_seconds, options = 0, (*OPTIONS, "--keep", 100)
+    expected, launcher = job.run_reference(), job.start_model(*options)
+    job.wait_for_step(30)
+    job.run_command("checkpoint")
+    kept_step = min(list_store_steps(job))
+    job.gates.open_count = 1
+    job.wait_until(lambda: job.run_command("checkpoint") and job.store.get(KEY), "the field")
+    for command in ("checkpoint", "checkpoint", "stop"):
+        job.run_command(command)
+    launcher.wait()
+    for key in (*job.store.list_keys("checkpoints"), "output/field", KEY):
+        if FIELD in (data := job.store.get(key) or b""):
+            job.store.put(key, data.replace(FIELD, FIELD[::-1]))
+    job.assert_output(launcher := job.start_model(*options), expected)
+    assert int(re.findall(r"continues from step (\d+)", launcher.stderr)[-1]) >= kept_step

@@ -1,12 +1,14 @@
 """FILE-109, KB-5: no damaged byte of a chunk is used, on a node's disk or in the store."""
 
+import asyncio
 import os
 
 import pytest
+from msgspec.structs import replace
 
-from tests.file_storage.harness import JOB_ID, MIB, on_all_stores
+from tests.file_storage.harness import JOB_ID, MIB, on_all_stores, wait_until
 from tests.file_storage.test_contents import create_data, wait_for_uploads
-from tideover.errors import CorruptDataError
+from tideover.errors import CorruptDataError, StoreError
 from tideover.filesystem.content.chunks import compute_digest, get_chunk_key
 from tideover.filesystem.content.disk_cache import SECTOR_BYTES
 from tideover.protocol import events
@@ -105,3 +107,79 @@ async def test_lost_chunk_costs_only_the_commits_that_need_it(job):
     await group.create_file("field", DATA)
     await wait_for_uploads(job)
     assert job.store.get(KEY) == DATA
+
+
+class WrongReplyStore:
+    """Answers the first `reply_count` reads of the chunk with `reply`.
+
+    With `ends_with_outage`, the next request for the chunk then fails.
+    """
+
+    def __init__(self, store, reply, reply_count, ends_with_outage):
+        self._store, self._reply = store, reply
+        self._ends_with_outage, self.reply_count = ends_with_outage, reply_count
+
+    def __getattr__(self, name):
+        return getattr(self._store, name)
+
+    def get(self, key):
+        if not self._is_wrong(key):
+            return self._store.get(key)
+        self.reply_count -= 1
+        return self._reply
+
+    def get_size(self, key):
+        return None if self._is_wrong(key) and self._reply is None else self._store.get_size(key)
+
+    def _is_wrong(self, key):
+        if self._ends_with_outage and not self.reply_count and key == KEY:
+            self._ends_with_outage = False
+            raise StoreError("the store is unreachable")
+        return self.reply_count > 0 and key == KEY
+
+
+@on_all_stores
+@pytest.mark.parametrize(
+    ("reply", "reply_count", "ends_with_outage"),
+    [(None, 4, True), (None, 8, False), (b"", 4, True), (b"", 8, False)],
+)
+async def test_wrong_replies_for_a_valid_chunk_revoke_nothing(
+    job, reply, reply_count, ends_with_outage
+):
+    """OPS-401."""
+    group = await job.start()
+    inode = await group.create_file("field", DATA)
+    await wait_for_uploads(job)
+    group = await restore_without_other_bundles(job, await commit_to_store(job))
+    job.context.store = WrongReplyStore(job.store, reply, reply_count, ends_with_outage)
+    read = asyncio.create_task(group.contents.read(inode, 0, len(DATA)))
+    await wait_until(lambda: read.done() or job.failures)
+    assert not [event for event in job.events if isinstance(event, events.CommitsUnusable)]
+    assert await read == job.store.get(KEY) == DATA
+
+
+@pytest.mark.parametrize("is_final", [False, True])
+async def test_publication_from_before_a_fallback_revokes_no_later_commit(job, is_final):
+    """OPS-402."""
+    group = await job.start()
+    await group.create_file("field", DATA)
+    await wait_for_uploads(job)
+    await restore_without_other_bundles(job, await commit_to_store(job))
+    job.store.delete(KEY)
+    get = job.store.get
+
+    def fall_back_and_get(key):
+        """Another node finds the loss first, and the job commits without the chunk."""
+        if key == KEY and not (tail := job.log.read_tail()).revoked:
+            commit = replace(tail.newest_commit, checkpoint_id="1-0-99", level="memory")
+            while tail.commits:
+                tail = job.log.append(tail.with_revocation())
+            job.log.append(tail.with_commit(commit))
+        return get(key)
+
+    job.store.get = fall_back_and_get
+    await job.commit(is_final)
+    reports = [event for event in job.events if isinstance(event, events.CommitsUnusable)]
+    assert job.log.read_tail().newest_commit.checkpoint_id == "1-0-99"
+    assert not any("1-0-99" in report.checkpoint_ids for report in reports)
+    assert not job.failures

@@ -12,6 +12,7 @@ from tideover.archive.released.restart_files import extract_files, is_restart_se
 from tideover.archive.states import map_states
 from tideover.archive.variables import Variable, list_variables
 from tideover.errors import ConfigurationError
+from tideover.store.output_access import apply_attributes
 from tideover.store.staging import sync_path
 
 STAGING_DIRECTORY_NAME = ".incomplete"
@@ -82,6 +83,7 @@ def export_files(
             (path := staging_directory / name).parent.mkdir(parents=True, exist_ok=True)
             with path.open("xb") as target:
                 target.writelines(tree.read_file(file))
+            apply_attributes(path, file.attributes)
             report_progress(f"exported {index + 1} of {len(tree.files)} files")
 
 

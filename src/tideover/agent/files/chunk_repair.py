@@ -52,21 +52,16 @@ async def repair_chunk(
     """
     store, digest, call_store = context.store, error.digest, context.call_store
     data = await find_local_copy(context, digest) or await _find_remote_copy(context, digest)
-    if data is None and tree is not None:
-        data = await call_store(chunk_copies.read_published_copy, store, tree, digest)
-    if data is None:
-        settings = context.server_settings
-        data = await call_store(chunk_copies.find_stored_copy, store, settings, digest)
-    if data is None:
-        await call_store(chunk_copies.quarantine_chunk, store, context.job_id, digest)
+    arguments = (store, context.server_settings, tree, digest)
+    if not (data := data or await call_store(chunk_copies.find_copy_or_quarantine, *arguments)):
         return None
     await call_store(store.put, get_chunk_key(digest), data)
     context.record(history.Problem(message=f"{error}; it was repaired from another copy"))
     return data
 
 
-async def abandon_chunk(context: NodeContext, error: DamagedChunkError) -> None:
-    """Have the commits revoked that may need the lost chunk, and this node's ranks rolled back.
+async def list_unusable_commits(context: NodeContext, digest: bytes) -> tuple[str, ...]:
+    """Return the ids of the commits that may need the lost chunk.
 
     The tables of a memory commit are on other nodes, so each one counts as needing it.
     """
@@ -79,16 +74,29 @@ async def abandon_chunk(context: NodeContext, error: DamagedChunkError) -> None:
         )
         if commit is None:
             break
-        arguments = (store, context.job_id, commit, error.digest)
+        arguments = (store, context.job_id, commit, digest)
         is_unusable[commit.checkpoint_id, commit.level] = (
             commit.level == "memory"
             or await context.call_store(chunk_copies.needs_chunk, *arguments)
         )
     results = {checkpoint_id: value for (checkpoint_id, _), value in is_unusable.items()}
+    return tuple(key for key, value in results.items() if value)
+
+
+def abandon_chunk(
+    context: NodeContext,
+    error: DamagedChunkError,
+    checkpoint_ids: tuple[str, ...],
+    *,
+    ends_ranks: bool = True,
+) -> None:
+    """Have `checkpoint_ids` revoked, and with `ends_ranks` this node's ranks rolled back."""
     message = f"{error}, and no other copy is left; the job computes it again"
     context.record(history.Problem(message=message))
-    context.submit(events.CommitsUnusable(tuple(key for key, value in results.items() if value)))
-    for server in list(context.file_servers):
+    for checkpoint_id in checkpoint_ids:  # For `tideover check`, which accepts any group's entry.
+        context.record(history.BundleUnusable(checkpoint_id, 0, cause="output"))
+    context.submit(events.CommitsUnusable(checkpoint_ids))
+    for server in list(context.file_servers) if ends_ranks else ():
         server.report_crash(message)
 
 

@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterator
 
 from tideover.agent.cache.bundles import Bundle
 from tideover.agent.context import NodeContext
-from tideover.agent.files.chunk_repair import abandon_chunk, repair_chunk
+from tideover.agent.files.chunk_repair import abandon_chunk, list_unusable_commits, repair_chunk
 from tideover.agent.files.pacing import consume_in_background
 from tideover.agent.files.store_requests import PollDelay
 from tideover.checkpoint.piece import PieceLabel
@@ -116,7 +116,7 @@ class FilePublications:
             except _TreeDamageError as damage:
                 if damage.error.digest in repaired_digests:
                     raise damage.error from None  # The store damages what it is given.
-                if await self._repair(damage):
+                if await self._repair(damage, checkpoint_id, is_final):
                     repaired_digests.add(damage.error.digest)
                     continue
                 if is_final:  # The output is captured again, and this copy stays until then.
@@ -126,7 +126,7 @@ class FilePublications:
             context.submit(events.PublishDone(bundle.key))
             return
 
-    async def _repair(self, damage: _TreeDamageError) -> bool:
+    async def _repair(self, damage: _TreeDamageError, checkpoint_id: str, is_final: bool) -> bool:
         """Return False if the chunk is lost. The next commit stores a lost table again."""
         error, tree = damage.error, damage.tree
         if await repair_chunk(self._context, error, tree):
@@ -135,9 +135,23 @@ class FilePublications:
             uses = (has_written_chunk(item, tree.segments, error.digest) for item in tree.manifests)
             if not await run_in_thread(any, uses):
                 raise error  # No rollback computes an input's chunk again.
+            context = self._context
+            checkpoint_ids = await list_unusable_commits(context, error.digest)
             # A later publication must not return to the manifests of a revoked commit.
-            await self._context.call_store(self._context.store.delete_prefix, self._running_prefix)
-            await abandon_chunk(self._context, error)
+            await context.call_store(context.store.delete_prefix, self._running_prefix)
+            # After a fallback, `tree` says nothing about the job's present files and commits.
+            if not await context.call_store(self._has_revocation_after, checkpoint_id):
+                abandon_chunk(context, error, checkpoint_ids, ends_ranks=not is_final)
+        return False
+
+    def _has_revocation_after(self, checkpoint_id: str) -> bool:
+        """Return whether any commit was revoked after the last one of `checkpoint_id`."""
+        tail = self._log.read_tail()
+        for record in filter(None, map(self._log.read, range(tail.index if tail else 0, 0, -1))):
+            if record.kind == "revoke":
+                return True
+            if record.kind in ("commit", "output") and record.checkpoint_id == checkpoint_id:
+                break
         return False
 
     async def _upload_piece(self, bundle: Bundle, prefix: str) -> bool:

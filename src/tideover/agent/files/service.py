@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from tideover.agent.cache.buffers import Buffer, CacheError
 from tideover.agent.context import NodeContext
-from tideover.agent.files.chunk_repair import abandon_chunk, repair_chunk
+from tideover.agent.files.chunk_repair import abandon_chunk, list_unusable_commits, repair_chunk
 from tideover.agent.files.evidence import upload_evidence, write_back_all_groups
 from tideover.agent.files.link_watch import LinkWatch
 from tideover.agent.files.server_link import Result, ServerLink
@@ -293,7 +293,8 @@ class FileService:
             return data
         if not (await self.find_chunk(error.digest)).is_referenced:
             raise error
-        await abandon_chunk(self._context, error)
+        checkpoint_ids = await list_unusable_commits(self._context, error.digest)
+        abandon_chunk(self._context, error, checkpoint_ids)
         return None
 
     async def _write_back_mappings(self) -> None:

@@ -9,8 +9,13 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping
 
 from tideover.checkpoint.piece import PieceLabel
-from tideover.errors import CorruptDataError, ProgramError
-from tideover.filesystem.content.chunks import compute_digest, get_chunk_key
+from tideover.errors import CorruptDataError, ProgramError, StoreError
+from tideover.filesystem.content.chunks import (
+    DamagedChunkError,
+    compute_digest,
+    download_chunk,
+    get_chunk_key,
+)
 from tideover.filesystem.content.extents import BLOCK_BYTES, open_block_table
 from tideover.filesystem.content.piece import FilePiece, GroupManifest, read_piece
 from tideover.filesystem.content.stored_records import get_record_prefix
@@ -22,7 +27,7 @@ from tideover.filesystem.tables import TableSet
 from tideover.protocol.records import Commit
 from tideover.store.base import Bytes, Store
 from tideover.store.checkpoints import CheckpointStore
-from tideover.store.commit_log import CommitLog
+from tideover.store.commit_log import JOB_KEY, CommitLog
 from tideover.store.deletions import delete_job_objects
 from tideover.store.keys import InvalidKeyError
 
@@ -38,7 +43,28 @@ def find_stored_copy(store: Store, settings: FileServerSettings, digest: bytes) 
     return next(filter(None, (select_valid_copy(digest, data) for data in copies)), None)
 
 
-def read_published_copy(store: Store, tree: OutputTree, digest: bytes) -> bytes | None:
+def find_copy_or_quarantine(
+    store: Store, settings: FileServerSettings, tree: OutputTree | None, digest: bytes
+) -> bytes | None:
+    """Return a copy from the store, or quarantine the chunk and return None.
+
+    `tree` may say where `output/` has the chunk's bytes.
+
+    Raises:
+        StoreError: A request has failed, or the replies prove no loss. Repeat the whole call.
+    """
+    _check_job_is_readable(store)
+    data = _read_published_copy(store, tree, digest) if tree else None
+    if data := data or find_stored_copy(store, settings, digest):
+        return data
+    try:
+        return download_chunk(store, digest)
+    except DamagedChunkError:
+        _check_job_is_readable(store)
+    return _quarantine_chunk(store, settings.job_id, digest)
+
+
+def _read_published_copy(store: Store, tree: OutputTree, digest: bytes) -> bytes | None:
     """Assemble the chunk from the ranges of `output/` at which `tree` has its bytes."""
     sources: defaultdict[tuple[int, int], list[tuple[str, int]]] = defaultdict(list)
     for path, file in tree.files.items():
@@ -72,14 +98,31 @@ def needs_chunk(store: Store, job_id: str, commit: Commit, digest: bytes) -> boo
         pieces = _iterate_pieces(store, job_id, commit)
         return any(has_written_chunk(item.manifest, item.chunks, digest) for item in pieces)
     except CorruptDataError:
+        _check_job_is_readable(store)
         return True
 
 
-def quarantine_chunk(store: Store, job_id: str, digest: bytes) -> None:
-    """Move the object aside, since an upload skips a chunk whose key has the right size."""
-    if store.get_size(key := get_chunk_key(digest)) is not None:
-        store.copy(key, f"{_get_quarantine_prefix(job_id, digest)}/{uuid.uuid4().hex}")
+def _check_job_is_readable(store: Store) -> None:
+    """Raise `StoreError` if `store` reports every object as missing, as an empty replica does."""
+    if CommitLog(store).read_job() is None:
+        raise StoreError(f"the store reports {JOB_KEY} as missing")
+
+
+def _quarantine_chunk(store: Store, job_id: str, digest: bytes) -> bytes | None:
+    """Move the object aside, since an upload skips a chunk whose key has the right size.
+
+    Only the replies for that key may be wrong, so a listing or a copy must confirm them. Return the
+    chunk if the copy is valid.
+    """
+    if store.get_size(key := get_chunk_key(digest)) is None:
+        if key in store.list_keys(key.rpartition("/")[0]):
+            raise StoreError(f"the store lists {key}, but reports it as missing")
+        return None
+    copy_key = f"{_get_quarantine_prefix(job_id, digest)}/{uuid.uuid4().hex}"
+    store.copy(key, copy_key)
+    if (data := select_valid_copy(digest, store.get(copy_key))) is None:
         delete_job_objects(store, job_id, [key])
+    return data
 
 
 def _get_quarantine_prefix(job_id: str, digest: bytes) -> str:
@@ -98,7 +141,7 @@ def _iterate_stored_copies(
                 for item in (*manifest.metadata, *manifest.contents):
                     segments[item] = bytes(piece.chunks[item])
             tree = OutputTree(store, settings, manifests, segments, lambda _: None)
-            yield read_published_copy(store, tree, digest)
+            yield _read_published_copy(store, tree, digest)
     for key in store.list_keys(INBOX_DIRECTORY_NAME):
         for offset in range(0, store.get_size(key) or 0, BLOCK_BYTES):
             yield _read(store, key, offset, BLOCK_BYTES)
