@@ -5,5 +5,5 @@ Found by an independent tester (a language model): a started receive, the positi
 - Cause: An object without known content counted as constant.
 - Fix: The C structure of a mutable native object is compared byte for byte. A stream is exempt only if it ends in a descriptor that the import continues. Writable mappings outside the
   job's files, ctypes objects, pandas' axes and arrays, and whether a request is pending are compared too. Each difference is refused by name.
-- Memory that such a structure only points to remains native state, as do numba's typed containers.
+- Memory that such a structure only points to remains native state. numba's typed lists and dictionaries are compared by their numbers, strings and arrays, which costs a compilation at `job.run`, and a pass over them at each checkpoint.
 - Tests: `test_change_is_named`, `tests/archive/test_shared_state.py`

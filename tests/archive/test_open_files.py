@@ -95,6 +95,44 @@ def test_files_that_cannot_be_continued_are_named(job):
     assert [text for text in texts if text not in command.stderr] == [], command.stderr
 
 
+def test_files_of_libraries_the_kernel_and_garbage_do_not_prevent_an_extension(job):
+    (package := job.directory / "site-packages" / "fonts").mkdir(parents=True)
+    (package / "regular").write_text(RECORDS)
+    source = "import functools\nget_font = functools.cache(lambda: open(__path__[0] + '/regular'))"
+    (package / "__init__.py").write_text(source)
+    setup = """
+    sys.path.append(os.path.abspath("site-packages"))
+    import gc, fonts
+    logging.root.addHandler(logging.FileHandler("late.log", delay=True))
+    usage = open("/proc/self/statm")
+    gc.set_threshold(10**9)
+    (cycle := [open("model.py")]).append(cycle)
+    del cycle
+    """
+    step = """
+    fonts.get_font(), usage.seek(0), usage.read(), gc.collect()
+    logging.warning("step %d", step)
+    """
+    write_program(job, setup, step)
+    run_job(job, "source", *SINGLE_RANK, "model.py", 1)
+    files = run_job(job, "next", *SINGLE_RANK, "--restart-from", "source", "model.py", 3)
+    assert files == {"late.log": b"step 0\nstep 1\nstep 2\n"}
+
+
+def test_file_that_the_last_step_has_closed_stays_open_with_state_only(job):
+    step = """
+    print(step, file=history)
+    if step + 1 == int(sys.argv[1]):
+        history.close()
+    """
+    write_program(job, 'history = open("history", "w")', step)
+    run_job(job, "source", *SINGLE_RANK, "model.py", 2)
+    command = extend_job(job, "model.py", 4)
+    assert command.returncode == 1 and "--state-only it stays open" in command.stderr
+    assert extend_job(job, "--fresh", "--state-only", "model.py", 4).returncode == 0
+    assert job.read_output() == {"history": b"0\n1\n2\n3\n"}
+
+
 def test_piped_input_that_steps_read_is_refused(job):
     write_program(job, "input()", "sys.argv[2] == 'reads' and input()")
 

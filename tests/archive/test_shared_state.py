@@ -13,13 +13,37 @@ from tideover import load_checkpoint
 pytestmark = pytest.mark.usefixtures("kernel_support")
 
 ONE_NODE = ["--nodes", 1, "--ranks-per-node", 2]
-
-
-def test_shared_window_is_saved_once_all_ranks_have_ended_the_step(job):
-    setup = """
+WINDOW = """
     window = MPI.Win.Allocate_shared(16384 * (comm.rank == 0), 8, comm=comm)
     state["shared"] = np.ndarray(2048, float, window.Shared_query(0)[0])[1000:1002]
     """
+SEGMENT = """
+    import ctypes
+    libc = ctypes.CDLL(None)
+    libc.shmat.restype = ctypes.c_void_p
+    address = libc.shmat(libc.shmget(77, 16384, 0o1600), None, 0)
+    state["shared"] = np.frombuffer((ctypes.c_double * 2048).from_address(address))[1000:1002]
+    """
+MAPPED_FILE = """
+    path = {path}
+    if comm.rank == 0 and path != "input":
+        np.zeros(4096).tofile(path)
+    comm.Barrier()
+    state["shared"] = np.asarray(np.memmap(path, float, "r+", 4104))[1000:2000:500]
+    """
+SHARED_ARRAYS = {
+    "window": WINDOW,
+    "segment": SEGMENT,
+    "output": MAPPED_FILE.format(path='job.output_directory / "field"'),
+    "input": MAPPED_FILE.format(path='"input"'),
+    "temporary": MAPPED_FILE.format(path='"/tmp/shared-field"'),
+}
+SHARED_ARRAYS["unlinked"] = SHARED_ARRAYS["output"] + "comm.Barrier(); comm.rank or path.unlink()\n"
+
+
+@pytest.mark.parametrize("setup", SHARED_ARRAYS.values(), ids=SHARED_ARRAYS)
+def test_shared_array_is_saved_once_all_ranks_have_ended_the_step(job, setup):
+    (job.directory / "input").write_bytes(bytes(32768))
     # In the last step, rank 0 writes only after rank 1 has indexed its state.
     step = """
     comm.Barrier()

@@ -88,6 +88,26 @@ def test_changed_result_of_a_step_s_test_for_a_file_is_refused(released):
     released.assert_finishes(expected)
 
 
+@pytest.mark.parametrize("release", ["bf84b0a", "c9594b4c"])
+def test_copied_directories_and_tests_for_an_input_s_ancestors_are_accepted(released, release):
+    job = released.job
+    (job.directory / "cases" / "first").mkdir(parents=True)
+    (path := job.root / "data" / "forcing" / "wind").parent.mkdir(parents=True)
+    path.write_text("1")
+    setup = f"""
+    count = len(os.listdir("cases")) + os.path.isdir("cases/first")
+    with open("{path}") as file:
+        count += int(file.read())
+    """
+    step = f'state["total"] += count + os.path.exists("{path.parents[1]}")'
+    released.select_script(release, setup=setup, step=step)
+    expected = released.run_reference()
+    released.stop_release()
+    job.directory = job.copy_launch_directory()
+    released.resume()
+    released.assert_finishes(expected)
+
+
 def test_scratch_file_of_one_name_on_two_ranks_stops_the_job(released):
     step = SCRATCH_STEP.format(write="path.write_text(str(comm.rank))")
     released.select_script("c9594b4c", step=step)

@@ -31,6 +31,9 @@ TABLE = """table = pd.DataFrame(dict(
     kind=pd.Categorical(["x", "y"]),
     name=["x", "y"],
 ))"""
+TYPED = """from numba.typed import Dict, List
+values, fields, empty = List([1.0]), Dict(), (List(), Dict())
+fields["u"] = np.zeros(2)"""
 LIBRARIES = [collections, functools, hashlib, io, itertools, logging, random, re, numba, weakref]
 
 
@@ -81,6 +84,8 @@ def load_program(monkeypatch):
             "next(rows)",
             "model.rows",
         ),
+        (TYPED, "values.append(2.0)", "model.values"),
+        (TYPED, "fields['u'][0] = 1", "model.fields"),
         (TABLE, "table.index += 1", "model.table"),
         (TABLE, "table.columns = list('wxyz')", "model.table"),
         (TABLE, "table.loc[0, 'date'] += pd.Timedelta('1D')", "model.table"),
@@ -116,6 +121,7 @@ def test_change_is_named(load_program, setup, step, name):
             "times = pd.date_range('2000', periods=3)",
             "times.year; times.get_loc(times[1]); times.freq",
         ),
+        (TYPED, "numba.njit(lambda items: items[0])(values); fields['u'].sum()"),
         ("import scipy.spatial; tree = scipy.spatial.cKDTree(np.eye(2))", "tree.query([0, 0])"),
         ("import scipy.interpolate as i; f = i.CubicSpline([0, 1], [0, 1])", "f(0.5)"),
         ("from numpy import sin, float32; kind = np.dtype('f4')", "sin(float32(1)); hash(kind)"),

@@ -5,10 +5,10 @@ import os
 import shlex
 import stat
 from collections.abc import Collection, Iterator
+from typing import TYPE_CHECKING
 
 import msgspec
 
-from tideover.archive.reader import CheckpointReader
 from tideover.archive.run_directory import RunDirectory
 from tideover.checkpoint.piece import PieceLabel
 from tideover.filesystem.content.chunks import (
@@ -20,7 +20,7 @@ from tideover.filesystem.content.chunks import (
 from tideover.filesystem.content.piece import GroupManifest, read_piece
 from tideover.filesystem.inputs.records import InputDirectory
 from tideover.filesystem.inputs.registry import InputRegistry
-from tideover.filesystem.manifest import PublishedFile, open_inode_table
+from tideover.filesystem.manifest import PublishedFile, open_inode_table, open_stripe_table
 from tideover.filesystem.publication.chunk_copies import find_stored_copy
 from tideover.filesystem.publication.manifests import map_in_threads
 from tideover.filesystem.publication.output_tree import FileContents, OutputTree
@@ -31,9 +31,12 @@ from tideover.filesystem.settings import (
     PHASE_DIRECTORY,
     FileServerSettings,
 )
-from tideover.filesystem.tables import TableSet
+from tideover.filesystem.tables import Table, TableSet
 from tideover.protocol.records import SANDBOX_KEY
 from tideover.store.commit_log import CommitLog
+
+if TYPE_CHECKING:
+    from tideover.archive.reader import CheckpointReader
 
 
 class CheckpointFiles:
@@ -45,7 +48,7 @@ class CheckpointFiles:
         inputs: The job's records of the host.
     """
 
-    def __init__(self, checkpoint: CheckpointReader) -> None:
+    def __init__(self, checkpoint: "CheckpointReader") -> None:
         job, self.store = checkpoint.job.description, checkpoint.job.store
         tail = CommitLog(self.store).read_tail()  # A correction may have added a directory.
         identity = tail.identity if tail and tail.identity else job.identity
@@ -68,7 +71,7 @@ class CheckpointFiles:
             self.store, self.settings, self.manifests[0].input_scope, _ignore
         )
 
-    def _read_manifest(self, checkpoint: CheckpointReader, group: int) -> GroupManifest:
+    def _read_manifest(self, checkpoint: "CheckpointReader", group: int) -> GroupManifest:
         """Keep the segments, and the chunks that only the piece has."""
         index = len(checkpoint.read_entries(group)) - 1
         label = PieceLabel(self.settings.job_id, checkpoint.commit.checkpoint_id, group, index)
@@ -104,6 +107,34 @@ class CheckpointFiles:
     def list_files(self) -> list[PublishedFile]:
         """Return what the job has created or changed in its shared directories."""
         return sorted(self.open_contents().list_files(), key=lambda file: file.path)
+
+    def iterate_written_bytes(
+        self, group: int, inode: int, start: int, size: int
+    ) -> Iterator[tuple[int, bytes]]:
+        """Yield a range of a file that `group` sees by offset from `start`, without input bytes."""
+        contents, offset = self._contents, -start
+        for part in contents.describe_file(self._find_file(group, inode)).parts:
+            if -part.size < offset < size and not part.input_path:
+                yield max(offset, 0), contents.read_part(part)[max(-offset, 0) : size - offset]
+            offset += part.size
+
+    def _find_file(self, group: int, inode: int) -> PublishedFile:
+        """It need not have a name. An input without a record is returned as empty."""
+        for home in [group] if is_private(inode) else range(len(self._tables)):
+            inodes, stripes = self._tables[home]
+            if (record := inodes.get(inode)) and record.has_content:
+                stripe_groups = stripes.get(inode, {})
+                return PublishedFile(b"", inode, 0, record.size, 0, b"", home, stripe_groups, None)
+        return PublishedFile(b"", inode, 0, 0, 0, b"", group, {}, None)
+
+    @functools.cached_property
+    def _contents(self) -> FileContents:
+        return self.open_contents()
+
+    @functools.cached_property
+    def _tables(self) -> list[tuple[Table[int, Inode], Table[int, dict[int, int]]]]:
+        groups = map(TableSet, self._metadata)
+        return [(open_inode_table(tables), open_stripe_table(tables)) for tables in groups]
 
     def read_run_directory(self, roots: Collection[bytes]) -> RunDirectory:
         """Return the trees of the shared directories `roots`."""

@@ -2,11 +2,12 @@
 
 import functools
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import TypeVar
 
 import numpy as np
 
+from tideover.archive.files import CheckpointFiles
 from tideover.archive.indexes import RankImage
 from tideover.archive.released import piece as released
 from tideover.archive.released.jobs import get_released_identity, is_released_checkpoint
@@ -237,7 +238,14 @@ class CheckpointReader:
             section = (self._open_piece(group, index) if index else first_piece).sections["pages"]
             return self._download_pages(group, index, section)
 
-        return RankImage(image, rank, read_pages)
+        def read_file(inode: int, start: int, size: int) -> Iterator[tuple[int, bytes]]:
+            return self._files.iterate_written_bytes(group, inode, start, size)
+
+        return RankImage(image, rank, read_pages, read_file)
+
+    @functools.cached_property
+    def _files(self) -> CheckpointFiles:
+        return CheckpointFiles(self)
 
     def read_mpi_state(self, group: int) -> SavedGroup:
         """Return the requests and messages of a group of a checkpoint in format 3."""

@@ -1,5 +1,6 @@
 """Compares a rank's open files with those that it had after set-up."""
 
+import gc
 import os
 from collections.abc import Callable
 from typing import NamedTuple
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from tideover.job import open_files
 from tideover.job.open_files import Descriptor
 from tideover.job.records import OpenFile
+from tideover.state.modules import list_library_prefixes
 
 
 class _InitialFile(NamedTuple):
@@ -22,6 +24,8 @@ class InitialFiles:
     """The open files after set-up. `has_object` tells whether a variable reaches an object."""
 
     def __init__(self, has_object: Callable[[object], bool]) -> None:
+        if gc.isenabled() and open_files.list_descriptors():
+            gc.collect()  # An unreachable file object would count as closed by a step.
         descriptors = [
             item
             for item in open_files.list_descriptors()
@@ -62,9 +66,11 @@ class InitialFiles:
         """
         descriptors = open_files.omit_structured_files(open_files.list_descriptors())
         pairs, mapped_paths = self._pair_descriptors(descriptors), open_files.list_mapped_paths()
+        prefixes = list_library_prefixes() if descriptors or self._files else ()
         descriptors = [
-            item for item in descriptors if item.number in pairs or not item.is_installed
+            item for item in descriptors if item.number in pairs or not _is_software(item, prefixes)
         ]
+        log_numbers = open_files.list_appending_log_descriptors()
         files, shared_files, names = [], [], []
         for item, file in zip(descriptors, open_files.describe_files(descriptors), strict=True):
             is_output = item.is_shared and item.is_named
@@ -74,12 +80,14 @@ class InitialFiles:
                 files.append(file if is_output else replace(file, pending_writes=[]))
                 continue
             files += [file] * (is_output and item.is_writable)  # Its buffer belongs to the file.
+            if is_output and item.number in log_numbers:
+                continue
             if file.has_file_object or item.path not in mapped_paths:
                 names.append(f"the file {os.fsdecode(item.path)}, which a step has opened")
         paired_numbers = {item.descriptor.number for item in pairs.values()}
         for initial in self._files:
             item = initial.descriptor
-            if item.number in paired_numbers or item.is_installed or initial.is_mapped:
+            if item.number in paired_numbers or _is_software(item, prefixes) or initial.is_mapped:
                 continue
             if initial.is_variable and item.is_named:
                 files.append(replace(initial.file, is_closed=True))
@@ -110,6 +118,12 @@ _KEY_FUNCTIONS: tuple[Callable[[Descriptor], object], ...] = (
     lambda item: (item.number, item.flags, item.path),
     lambda item: (item.flags, item.path),
 )
+
+
+def _is_software(descriptor: Descriptor, library_prefixes: tuple[bytes, ...]) -> bool:
+    """A library outside the read-only mounts has files too, such as matplotlib's fonts."""
+    is_in_library = descriptor.path.startswith(library_prefixes)
+    return descriptor.is_installed or (is_in_library and not descriptor.is_writable)
 
 
 def _compare_file(descriptor: Descriptor, file: OpenFile, initial: _InitialFile) -> list[str]:

@@ -7,13 +7,21 @@ from tideover.job import open_files
 from tideover.job.file_replacement import UsedPaths
 from tideover.job.open_files import Descriptor
 from tideover.job.records import OpenFile
+from tideover.support.console import print_message
 from tideover.support.libc import flush_streams
 
 
 class FileContinuation:
-    """Flushes set-up's open files, and pairs each with the source's that set-up opened there."""
+    """Flushes set-up's open files, and pairs each with the source's that set-up opened there.
 
-    def __init__(self, saved_files: list[OpenFile]) -> None:
+    With `keeps_files_open`, an output that the source's steps have closed goes on at its end.
+    """
+
+    def __init__(self, saved_files: list[OpenFile], *, keeps_files_open: bool) -> None:
+        self._reopened_paths: set[bytes] = set()
+        if keeps_files_open:
+            self._reopened_paths = {item.path for item in saved_files if item.is_closed}
+            saved_files = [item for item in saved_files if not item.is_closed]
         self._objects, self._saved_files = open_files.find_file_objects(), saved_files
         descriptors = open_files.list_descriptors()
         for item in descriptors:
@@ -71,9 +79,16 @@ class FileContinuation:
 
     def restore_positions(self) -> None:
         """Call once all ranks have written their pending bytes."""
+        for own in self._unpaired:
+            if own.is_writable and own.path in self._reopened_paths and own.number in self._objects:
+                self._objects[own.number].seek(0, os.SEEK_END)
         for own, saved in self._pairs:
             stream = self._objects.get(own.number)
             if saved.is_closed and stream is not None:
+                print_message(
+                    f"a step of the source has closed {os.fsdecode(own.path)}, so it is closed "
+                    "here too; with --fresh --state-only it stays open"
+                )
                 stream.close()
                 continue
             if own.is_shared and saved.is_named and not saved.is_closed:

@@ -6,8 +6,9 @@ The results may depend on addresses, so they are only compared within one proces
 import contextlib
 import ctypes
 import io
+import marshal
 import mmap
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import numpy as np
@@ -19,9 +20,9 @@ from tideover.support import procfs
 
 _IMMUTABLE_TYPE_FLAG, _HEAP_TYPE_FLAG = 1 << 8, 1 << 9
 _POINTER_BYTES = ctypes.sizeof(ctypes.c_void_p)
-# The kernel's names of shared mappings whose pages an image has in a file. A restore keeps st_dev
+# The kernel's names of shared mappings whose pages an image has. A restore keeps st_dev
 # constant, but not the devices of /proc/self/maps.
-SAVED_FILE_PREFIXES = (b"/dev/shm/", b"/memfd:", b"/dev/zero")
+SAVED_FILE_PREFIXES = (b"/dev/shm/", b"/memfd:", b"/dev/zero", b"/SYSV")
 STREAM_LAYERS = (io.TextIOWrapper, io.BufferedReader, io.BufferedWriter, io.BufferedRandom)
 # What pandas' indexes and arrays consist of. Their other attributes are caches that a read fills.
 _PANDAS_FIELDS = """_range _ndarray _data _mask _codes _levels _name _names _left _right _pa_array
@@ -83,8 +84,28 @@ def is_job_file_memory(array: Array) -> bool:
     """Return whether `array` is in a shared mapping of a file that the file server has."""
     address = get_address(array)
     item = next(item for item in procfs.read_mappings("self") if item.start <= address < item.end)
-    is_memory = item.name.startswith((*SAVED_FILE_PREFIXES, b"/SYSV"))
-    return item.permissions.endswith("s") and not is_memory
+    return item.permissions.endswith("s") and not item.name.startswith(SAVED_FILE_PREFIXES)
+
+
+def is_typed_container(kind: type) -> bool:
+    """Return whether `kind` is numba's typed list or dictionary."""
+    return str(kind.__module__).startswith("numba.typed.") and kind.__name__ in ("List", "Dict")
+
+
+def hash_typed_container(value: Any) -> bytes:
+    """Hash the numbers, strings and arrays that it holds. numba compiles the access once."""
+    hasher, pending = xxhash.xxh3_64(), [value]
+    while pending:
+        kind = type(item := pending.pop())
+        if is_typed_container(kind) or issubclass(kind, tuple):
+            items = list(item.items() if issubclass(kind, Mapping) and len(item) else item)
+            hasher.update(b"%d items" % len(items))
+            pending += items
+        elif issubclass(kind, np.ndarray | np.generic):
+            hasher.update(repr(item.shape).encode() + item.tobytes())
+        elif kind in (bool, int, float, complex, str):
+            hasher.update(marshal.dumps(item, 2))
+    return hasher.digest()
 
 
 def describe_pandas_value(value: Any, get_token: Callable[[Any], int]) -> Any:

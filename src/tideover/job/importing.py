@@ -56,8 +56,9 @@ class Import:
         self.prepare(advance, state)
         data = self._read_file(records.RECORD_NAME)
         record = msgspec.msgpack.decode(data, type=records.RankRecord)
-        continuation = FileContinuation(record.open_files)
-        if self.description.checks_set_up:
+        is_checked = self.description.checks_set_up
+        continuation = FileContinuation(record.open_files, keeps_files_open=not is_checked)
+        if is_checked:
             continuation.check_inputs()
         self._replace_files(continuation)
         writer_ranks = self.comm.allgather(self.comm.rank if continuation.has_pending_bytes else 0)

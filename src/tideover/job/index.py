@@ -77,6 +77,7 @@ def _create_index(encoded: EncodedState, is_in_image: Callable[[int, int], bool]
         else:
             data = np.empty(block.byte_count, np.uint8)
             pack_block(block, address, get_address(data) - block.data_offset)
+            index.copied_addresses[len(index.blocks)] = address
             index.blocks.append((block, data.tobytes()))
     return index
 

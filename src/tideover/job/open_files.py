@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import gc
 import io
+import logging
 import os
 import select
 import stat
@@ -26,6 +27,7 @@ from tideover.support.libc import create_memory_file, flush_streams
 _STRUCTURED_SIGNATURES = (b"\x89HDF", b"CDF\x01", b"CDF\x02", b"CDF\x05")
 _READ_CHARACTER_COUNT = 1 << 20
 _DELETED_SUFFIX = b" (deleted)"
+_KERNEL_PREFIXES = (b"/proc/", b"/sys/")  # Their files have no stored bytes.
 
 
 class Descriptor(NamedTuple):
@@ -62,6 +64,8 @@ def list_descriptors() -> list[Descriptor]:
             # A program may have lowered the limit, and the runtime opens none of the job's files.
             if stat.S_ISREG(status.st_mode) and (is_own_device or number < limit):
                 path = os.readlink(b"/proc/self/fd/%d" % number)
+                if not is_own_device and path.startswith(_KERNEL_PREFIXES):
+                    continue
                 descriptor = Descriptor(
                     number,
                     path.removesuffix(_DELETED_SUFFIX),
@@ -123,6 +127,18 @@ def list_native_outputs(files: list[OpenFile]) -> list[str]:
     known_paths = list_mapped_paths() | {file.path for file in files if file.has_file_object}
     paths = {file.path for file in files if file.is_writable} - known_paths
     return [f"the native writer of {os.fsdecode(path)}" for path in sorted(paths)]
+
+
+def list_appending_log_descriptors() -> set[int]:
+    """Return those of `logging`'s handlers that append, and open their file when they lack it."""
+    numbers = set()
+    for reference in list(vars(logging)["_handlerList"]):
+        if issubclass(type(handler := reference()), logging.FileHandler):
+            mode, stream = vars(handler).get("mode"), vars(handler).get("stream")
+            is_plain = type(stream) is io.TextIOWrapper and not stream.closed
+            if mode == "a" and is_plain and type(raw := _get_raw_file(stream)) is io.FileIO:
+                numbers.add(raw.fileno())
+    return numbers
 
 
 def is_structured_file(descriptor: Descriptor) -> bool:

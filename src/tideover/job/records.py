@@ -77,12 +77,18 @@ class RankRecord(msgspec.Struct):
 
 
 class IndexedValue(msgspec.Struct):
-    """An encoded state without its data. Each block has its region's address, or its bytes."""
+    """An encoded state without its data. Each block has its region's address, or its bytes.
+
+    Attributes:
+        copied_addresses: By index, the addresses of the blocks that have bytes. Another rank may
+            have written a mapped file since, so that file's bytes take precedence.
+    """
 
     prefix: bytes
     header: bytes
     blocks: list[tuple[Block, int | bytes]]
     identities: Identities
+    copied_addresses: dict[int, int] = {}
 
 
 class StateIndex(msgspec.Struct):

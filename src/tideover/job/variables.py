@@ -416,6 +416,8 @@ def _read_hidden_content(value: Any) -> Any:
         return b"%d %d" % (position, xxhash.xxh3_64_intdigest(buffer.data))
     if issubclass(kind, mmap.mmap):
         return b"closed" if value.closed else b"%d" % value.tell()
+    if hidden_content.is_typed_container(kind):
+        return hidden_content.hash_typed_container(value)
     if package == "pandas" and not _is_iterator(kind):
         return marshal.dumps(hidden_content.describe_pandas_value(value, _get_token), 2)
     if issubclass(kind, hidden_content.STREAM_LAYERS):

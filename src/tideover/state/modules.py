@@ -26,6 +26,16 @@ def is_program_module(name: object) -> bool:
     )
 
 
+def list_library_prefixes() -> tuple[bytes, ...]:
+    """Return the real directories of the imported packages of libraries, each with a slash."""
+    prefixes = []
+    for name in list(sys.modules):
+        directories = _get_attribute(name, "__path__") if "." not in name else None
+        if type(directories) is list and not is_program_module(name):
+            prefixes += [os.fsencode(os.path.realpath(item)) + b"/" for item in directories]
+    return tuple(prefixes)
+
+
 def _get_attribute(module_name: str, name: str) -> object:
     """`getattr` would load a lazy module."""
     try:

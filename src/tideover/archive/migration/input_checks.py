@@ -64,6 +64,7 @@ class InputCheck:
         if not record.presence.results:
             return
         paths = self._launch_paths | self._hash_neighbors(record.inputs)
+        paths[xxhash.xxh3_64_intdigest(record.inputs.working_prefix[:-1])] = self._launch_prefix
         for key, has_existed in record.presence.results.items():
             if has_existed and key not in paths:
                 raise ConversionError(
@@ -106,22 +107,30 @@ class InputCheck:
             os.fsdecode(pattern)
         ):
             raise ChangedInputError(f"{subject}, which has lost a match")
+        is_recordable = inputs.has_directories and glob.has_magic(pattern)
         for key, path in matches:
-            if key not in expected_keys and self._is_new(path, inputs):
+            if key not in expected_keys and self._is_new(path, inputs, is_recordable=is_recordable):
                 raise ChangedInputError(f"{subject}, and {os.fsdecode(path)!r} has appeared since")
 
-    def _is_new(self, path: bytes, inputs: InputRecord) -> bool:
-        """A release did not record every match. One that set-up cannot have seen is new."""
+    def _is_new(self, path: bytes, inputs: InputRecord, *, is_recordable: bool) -> bool:
+        """A release did not record every match. One that set-up cannot have seen is new.
+
+        Args:
+            is_recordable: The release has recorded the directories that match this pattern.
+        """
         if self._is_excluded(os.fsdecode(path)) or BYTECODE_DIRECTORY_NAME in path.split(b"/"):
             return False
         if not os.path.isdir(path):
             return os.path.isfile(path) and _get_change_time(path) > inputs.setup_end_ns
-        # A directory's change time follows its entries. A copy has another birth time.
-        prefix = os.path.join(path, b"")
-        known_paths = (self._translate_path(item, inputs) for item in inputs.setup_paths)
-        return read_birth_time(path) > inputs.setup_end_ns and not any(
-            item.startswith(prefix) for item in (self._launch_prefix, *known_paths)
-        )
+        if read_birth_time(path) <= inputs.setup_end_ns:  # Its change time follows its entries.
+            return False
+        setup_paths = (self._translate_path(item, inputs) for item in inputs.setup_paths)
+        known_paths = (self._launch_prefix, *setup_paths)
+        known_parent = max((os.path.commonpath((path, item)) for item in known_paths), key=len)
+        if known_parent == os.path.normpath(path):
+            return False
+        # In a copy of the tree all birth times are new, so only the release's record decides.
+        return is_recordable or read_birth_time(known_parent) <= inputs.setup_end_ns
 
     @functools.cached_property
     def _launch_paths(self) -> dict[int, bytes]:
@@ -135,11 +144,14 @@ class InputCheck:
         return self._hash_paths(iter(paths))
 
     def _hash_neighbors(self, inputs: InputRecord) -> dict[int, bytes]:
-        """Return the directories of the inputs, with their entries."""
-        directories = {
-            os.path.dirname(self._translate_path(path, inputs)) for path in inputs.fingerprints
-        }
-        patterns = (glob.escape(item) + tail for item in directories for tail in (b"", b"/*"))
+        """Return the directories above the inputs and the launch directory, with their entries."""
+        directories: set[bytes] = set()
+        for recorded_path in (self._launch_prefix, *inputs.fingerprints):
+            path = self._translate_path(recorded_path, inputs)
+            while (path := os.path.dirname(path)) not in directories:
+                directories.add(path)
+        patterns = [glob.escape(item) for item in directories]
+        patterns += [os.path.join(item, b"*") for item in patterns]
         return self._hash_paths(
             path for item in patterns for _, path in self._list_matches(item, is_nested=False)
         )
