@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one decision or one test, with its numbers and what failed. Files are not updated: many describe the mechanisms that
-[images replaced](one-mechanism.md), whose last commit is `abdf0b4d`. [`bugs/`](bugs) has a file for each bug of those mechanisms.
+[images replaced](one-mechanism.md), whose last commit is `abdf0b4d`. [`bugs/`](bugs) has a file for each bug, of those mechanisms and of the present one: its cause, and its fix or why it is open.
 
 - [`--restart-from` is a first commit that has only files](restart-from-as-files.md)
 - [`output/` of a sandbox: compare bytes at the finish, and delete nothing before it](output-reconciliation.md)
@@ -9,16 +9,20 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [`verify` compares whole runs](verify-of-whole-runs.md)
 - [A check of process images](process-image-check.md)
 - [A copy counts only if its static pages were verified](static-page-damage.md)
+- [A damaged chunk is repaired, or computed again](damaged-chunks.md)
+- [A deletion is fenced by the creation of the next job](fenced-deletions.md)
 - [A flush uploads only the pages that the store lacks](incremental-flush.md)
 - [A held group must not change while its peers run](held-groups.md)
 - [A piped standard input](standard-input.md)
 - [A real S3 service](s3-service.md)
+- [A second seccomp filter for processes with threads](thread-filter.md)
 - [A shadow that only predicts pages](shadow-replay.md)
 - [A storm and a power loss on many machines](storm-on-many-machines.md)
 - [A trial of compiled models](compiled-trial.md)
 - [A try of the AWS manual](aws-trial.md)
 - [AArch64](aarch64.md)
 - [All-to-all routes](all-to-all.md)
+- [An extension's run directory is the source's tree, laid over the host again](extension-run-directory.md)
 - [An independent test of takeovers](independent-test-of-takeovers.md)
 - [An independent test of the final system](independent-test-of-the-final-system.md)
 - [Attributes that `state_dict()` omits](omitted-attributes.md)
@@ -38,6 +42,7 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [Each frozen process hashes and copies its own pages](page-capture.md)
 - [Each printed line once](printed-lines.md)
 - [Earlier checkpoints](earlier-checkpoints.md)
+- [Every wait in a file call has a cause](waits-in-file-calls.md)
 - [Experiments that are not in the product](unreleased-experiments.md)
 - [Faster recovery, bursts and the finish](local-recovery.md)
 - [Fault tests on real processes](fault-tests.md)
@@ -103,6 +108,7 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [The cut of a sandbox](sandbox-cut.md)
 - [The duration of the test suite](suite-time.md)
 - [The file server and the S3 client](file-server.md)
+- [The file server decides what the kernel would decide from its cache](atomic-file-calls.md)
 - [The file system's names, bytes and locks across groups](file-system-design.md)
 - [The machine lab](machine-lab.md)
 - [The main job and its targets](main-job.md)
