@@ -262,3 +262,33 @@ def test_communicator_whose_handler_is_unset_uses_that_of_the_world(library, tmp
 def test_nonblocking_barrier_may_be_unmatched(library, tmp_path):
     statements = 'MPI_Request request; if (!rank) MPI_Ibarrier(world, &request); puts("done")'
     assert run_ranks([build_statements(library, tmp_path, statements)], 2, 1) == ["done\n"] * 2
+
+
+@use_libraries(MPICH_5)
+def test_keyval_that_is_in_use_may_be_freed_twice(library, tmp_path):
+    statements = """MPI_Comm_create_keyval(NULL, NULL, &value, NULL);
+        MPI_Comm_set_attr(world, value, "kept");
+        MPI_Comm_free_keyval((int[]){value});
+        MPI_Comm_free_keyval((int[]){value});
+        char *text;
+        MPI_Comm_get_attr(world, value, &text, &rank);
+        printf("%s", text)"""
+    check_output(library, build_statements(library, tmp_path, statements), tmp_path, "kept")
+
+
+@use_libraries(MPICH_5)
+def test_duplicate_is_null_after_a_callback_has_failed(library, tmp_path):
+    statements = """int fail_copy(void) { return MPI_ERR_OTHER; }
+        MPI_Comm_set_errhandler(world, MPI_ERRORS_RETURN);
+        MPI_Comm_create_keyval((void *)fail_copy, NULL, &value, NULL);
+        MPI_Comm_set_attr(world, value, NULL);
+        MPI_Type_create_keyval((void *)fail_copy, NULL, &value, NULL);
+        MPI_Type_set_attr(MPI_INT, value, NULL);
+        MPI_Comm first = world, second = world;
+        MPI_Datatype type = MPI_INT;
+        MPI_Comm_dup(world, &first);
+        MPI_Comm_dup_with_info(world, MPI_INFO_NULL, &second);
+        MPI_Type_dup(MPI_INT, &type);
+        printf("%d%d", first == MPI_COMM_NULL, second == MPI_COMM_NULL);
+        printf("%d", type == MPI_DATATYPE_NULL)"""
+    check_output(library, build_statements(library, tmp_path, statements), tmp_path, "111")

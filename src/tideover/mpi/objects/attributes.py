@@ -68,8 +68,10 @@ def _list_owners(tables: Tables) -> Iterable[Owner]:
 def free_keyval(context: Context, handle: int) -> int:
     attribute_count = sum(handle in owner.attributes for owner in _list_owners(context.tables))
     is_owned = _get_keyval(context, handle).reference_count > attribute_count
-    check_argument(is_owned, f"The keyval {handle} has been freed.", ErrorClass.KEYVAL)
-    _release_keyval(context.tables, handle)
+    is_valid = is_owned or not context.is_open_mpi  # MPICH ignores a repeated call.
+    check_argument(is_valid, f"The keyval {handle} has been freed.", ErrorClass.KEYVAL)
+    if is_owned:
+        _release_keyval(context.tables, handle)
     return context.integers["KEYVAL_INVALID"]
 
 

@@ -8,7 +8,13 @@ from msgspec.structs import replace
 from tideover.mpi.calls import Callback
 from tideover.mpi.interface.abi import HANDLES, UNDEFINED, ErrorClass
 from tideover.mpi.objects import attributes
-from tideover.mpi.objects.context import Context, MpiError, check_argument, register_handler
+from tideover.mpi.objects.context import (
+    Context,
+    MpiError,
+    check_argument,
+    pack_integers,
+    register_handler,
+)
 from tideover.mpi.objects.datatypes import add_datatype, remove_datatype
 from tideover.mpi.objects.tables import Datatype
 from tideover.mpi.objects.type_maps import (
@@ -157,6 +163,7 @@ def duplicate_datatype(context: Context, original: Datatype) -> int | Callback:
         return attributes.copy_attributes(context, original, duplicate) or handle
     except MpiError:
         remove_datatype(context, duplicate)
+        context.call.write_output(1, pack_integers([HANDLES["DATATYPE_NULL"]]))
         raise
 
 
