@@ -3,7 +3,7 @@
 ## Problem
 
 The import rebuilt the run directory from a list of changed paths and a list of removed ones. Neither said what a directory shows of the host, so
-`rm -r INPUT; mv RESTART INPUT` revived old files, and a renamed input directory was refused. Three testers found that separately.
+`rm -r INPUT; mv RESTART INPUT` revived old files, and a renamed input directory was refused. Three independent testers (language models) found that separately.
 
 ## Options
 

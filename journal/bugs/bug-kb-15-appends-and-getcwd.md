@@ -1,6 +1,6 @@
 # KB-15: large appends, the offset after an append, and `getcwd` (partly fixed)
 
-- **Found by:** The developers, who had stated it in the manual.
+- **Found by:** Known from the design, and stated in the manual.
 - **Symptom:** Between nodes, appends above 1,020 KiB interleaved, the offset after an append was stale, and `getcwd` returned a moved directory's old path.
 - **Cause:** The kernel splits large writes, and answers the other two from its cache.
 - **Fix:** Large appends are announced as for FILE-114, and the server answers `getcwd`. **Still open:** the offset, a large `writev` of one or two buffers, and `..` after a move to another parent. [The design](../atomic-file-calls.md#what-remains) says why.
