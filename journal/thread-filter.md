@@ -9,7 +9,7 @@ The woken thread then returns `EINTR` or a short count without a stop (RANK-108,
 
 | Option | Result |
 |---|---|
-| Interrupt the parent's threads before the tracer reaps a child | Free, but covers neither timers nor signals from outside. Not built. |
+| Interrupt the parent's threads before the tracer reaps a child | Covers neither timers nor signals from outside. Added later [for sleeps](bugs/bug-rank-403-restarted-sleep.md), which the filter does not report. |
 | Block ignored signals in all threads | Needs virtual masks in `sigprocmask`, `ppoll` and signal frames, and misses dropped signals that have a handler. Not built. |
 | `PTRACE_SYSCALL` for each thread of such a process | Two stops in each `futex`, `sched_yield` and socket poll of OpenMP and the engine. Not built. |
 | A second filter for the calls that can end early | Chosen. |
@@ -30,10 +30,18 @@ Measured with `python -m tests.tracing.measure_costs`, three runs on a machine w
 | `write` and `read` of a pipe (three stops) | 0.6 to 0.9 | 0.7 to 1.1 | 129, 140, 153 |
 | `getppid`, like all other calls | 0.13 to 0.18 | 0.13 to 0.17 | 0.13 to 0.16 |
 
+Against bba3f8ca, with two OpenMP ranks on four loaded cores, in two alternating runs (microseconds):
+
+| | bba3f8ca | With the filter |
+|---|---|---|
+| `pread` of 4 KiB of a cached input | 1.7, 2.1 | 123, 139 |
+| `write` of 4 KiB to an output file | 126, 101 | 216, 350 |
+| `MPI_File_write_at` of 512 bytes (includes other changes since) | 1,042, 1,051 | 2,664, 2,509 |
+
 A filter cannot be removed, so a process keeps it after its threads have ended, and its children inherit it, until the next restore. The thread that serves one-sided windows counts too.
 
 ## What remains
 
 - A sibling can also dequeue a signal that has a handler, as POSIX permits. Stops make that far more likely, so the tracer [passes most of them on](bugs/bug-rank-401-handler-in-another-thread.md).
-- The kernel restarts a relative sleep whose signal a sibling has taken, exactly. If no stop follows, captures wait for the end of that sleep.
+- The kernel restarts a relative sleep whose signal a sibling has taken, exactly. Unless that was a child's `SIGCHLD`, no stop may follow, and captures then wait for the end of that sleep.
 - `sendmmsg` has no remainder.

@@ -9,10 +9,14 @@ from tests.namespaces.harness import PROGRAM_DIRECTORY, read_status, wait_until
 RUN_THREAD = "(thread := threading.Thread(target=int)).start(), thread.join()"
 
 
-def count_wrong_rounds(driver, source_name, argument, is_restored):
+def compile_program(driver, source_name):
     program_path = driver.launch_directory / "program"
     command = ["gcc", "-O2", PROGRAM_DIRECTORY / source_name, "-pthread", "-o", program_path]
     subprocess.run(command, check=True)
+
+
+def count_wrong_rounds(driver, source_name, argument, is_restored):
+    compile_program(driver, source_name)
     driver.start("./program", argument)
     assert driver.read_value() == "started"
     if is_restored:
@@ -33,6 +37,15 @@ def test_ignored_signal_ends_no_call_early(driver, source, is_restored):
 def test_handler_runs_in_the_thread_that_linux_chooses(driver, waiting_thread, is_restored):
     """RANK-401."""
     assert count_wrong_rounds(driver, "signal_targets.c", waiting_thread, is_restored) == 0
+
+
+def test_exit_of_a_child_leaves_no_sleep_that_delays_a_capture(driver):
+    """RANK-403: the kernel restarted the sleep without a stop, which hides the call's number."""
+    compile_program(driver, "sleeping_parents.c")
+    driver.start("./program")
+    assert driver.read_value() == "reaped"
+    driver.call("freeze")
+    assert driver.call("capture")
 
 
 def test_only_a_process_with_threads_has_the_second_filter(driver):

@@ -5,7 +5,7 @@ import os
 import select
 import signal
 from collections import deque
-from collections.abc import Container
+from collections.abc import Callable, Container
 
 from tideover.support.libc import open_signal_descriptor
 from tideover.tracing.ptrace import WAIT_ALL
@@ -24,13 +24,19 @@ class StatusQueue:
         self.descriptor = open_signal_descriptor(signal.SIGCHLD)
         self.entries: deque[tuple[int, int]] = deque()
 
-    def collect(self) -> None:
-        """Add every status that is available now, so that no busy thread starves another."""
+    def collect(self, prepare_reaping: Callable[[int], None]) -> None:
+        """Add every status that is available now, so that no busy thread starves another.
+
+        `prepare_reaping` gets the id of each dead thread, before its parent can get SIGCHLD.
+        """
         with contextlib.suppress(BlockingIOError):
             os.read(self.descriptor, 1024)
         with contextlib.suppress(ChildProcessError):
-            while (entry := os.waitpid(-1, WAIT_ALL | os.WNOHANG))[0]:
-                self.entries.append(entry)
+            while result := os.waitid(os.P_ALL, 0, WAIT_ALL | os.WEXITED | os.WNOHANG | os.WNOWAIT):
+                if result.si_code != os.CLD_TRAPPED:
+                    prepare_reaping(result.si_pid)
+                if (entry := os.waitpid(result.si_pid, WAIT_ALL | os.WNOHANG))[0]:
+                    self.entries.append(entry)
 
     def wait_until_readable(self, timeout_seconds: float) -> bool:
         poller = select.poll()

@@ -368,7 +368,7 @@ class Tracer:
         return processes
 
     def _handle_statuses(self) -> None:
-        self._statuses.collect()
+        self._statuses.collect(self._interrupt_parent)
         while self._statuses.entries:
             tid, status = self._statuses.entries.popleft()
             if not os.WIFSTOPPED(status):
@@ -377,6 +377,24 @@ class Tracer:
             # A thread that has been killed during its stop reports its death next.
             with contextlib.suppress(ProcessLookupError, FileNotFoundError):
                 self._handle_stop(self._get_tracee(tid), status)
+
+    def _interrupt_parent(self, tid: int) -> None:
+        """Give a stop to each thread that the SIGCHLD of `tid` can wake, if it has siblings.
+
+        A sibling may dequeue the signal. The kernel would then continue the woken thread's sleep
+        as a restart_syscall(2), which no capture can save.
+        """
+        if self._is_freezing or tid not in self._tracees or self._tracees[tid].pid != tid:
+            return
+        try:
+            parent_pid = int(procfs.read_stat_fields(tid)[4])
+        except (ProcessLookupError, FileNotFoundError):
+            return
+        threads = [tracee for tracee in self._tracees.values() if tracee.pid == parent_pid]
+        for tracee in threads if len(threads) > 1 else ():
+            if not (tracee.is_interrupted or tracee.needs_exit_stop):
+                with contextlib.suppress(ProcessLookupError):
+                    tracee.interrupt()
 
     def _handle_death(self, tid: int, status: int) -> None:
         self._run_exit_callbacks([tid])
