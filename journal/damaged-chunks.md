@@ -14,6 +14,7 @@ the pieces of all stored checkpoints; the inbox. It writes a valid one back to t
 A loss needs more proof than a repair, since a revocation is permanent: `job.json` is readable before and after the search, the chunk fails three more reads, and a listing lacks it or a copy under another key is invalid too. A failed request repeats all of that.
 
 Without a copy, the node reads the tables of each store commit, reports those that need the chunk as unusable, and ends its instance. The coordinator revokes them, as it does for a lost piece.
+A job of `--restart-from` cannot start again, so if all its commits need the chunk it keeps them and stops by name (OPS-406).
 The tables of a memory commit are spread over other nodes, so it always counts as unusable. The damaged object is moved to `claims/JOB_ID/files/damaged/`, since an upload skips a key that has the right size.
 It is not deleted, because another node may just have repaired it, or the fault may be in the path to the store.
 

@@ -69,6 +69,31 @@ def test_lost_chunk_is_computed_again(job, reader):
     job.check_history()  # OPS-403: it took the revocations for violations.
 
 
+@pytest.mark.parametrize("end", [COPY_FIELD, ""], ids=["program", "final_publication"])
+def test_job_with_an_imported_start_resumes_once_its_lost_chunk_is_restored(job, end):
+    """OPS-406."""
+    job.write_program(step=WRITE_FIELD, step_count=10)
+    job.step_seconds, source = 0, ("--store", job.store_location, "--job", "source")
+    launcher = job.start_tideover("run", *source, *OPTIONS, *job.list_model_arguments())
+    require_success(launcher, "the source finishes")
+    job.write_program(step=WAIT_FOR_GATE, end=end)
+    options = (*OPTIONS, "--restart-from", "source", "--state-only")
+    launcher = job.start_model(*options)
+    job.wait_for_step(30)
+    wait_for_publication(job)
+    job.run_command("stop")
+    launcher.wait()
+    for key in ("output/field", KEY):
+        job.store.put(key, FIELD[::-1])
+    job.gates.release()
+    launcher = job.start_model(*options)
+    assert launcher.wait() == 1
+    assert f"{KEY} is " in launcher.stderr
+    job.store.put(KEY, FIELD)
+    require_success(job.start_model(*options), "the job resumes")
+    assert job.store.get("output/field") == FIELD
+
+
 @pytest.mark.xfail(strict=True, reason="OPS-404: the caches end before the final publication")
 def test_final_publication_repairs_a_chunk_from_the_cache(job):
     job.write_program(step=WRITE_FIELD + WAIT_FOR_GATE)

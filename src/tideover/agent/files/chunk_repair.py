@@ -60,10 +60,14 @@ async def repair_chunk(
     return data
 
 
-async def list_unusable_commits(context: NodeContext, digest: bytes) -> tuple[str, ...]:
+async def list_unusable_commits(context: NodeContext, error: DamagedChunkError) -> tuple[str, ...]:
     """Return the ids of the commits that may need the lost chunk.
 
     The tables of a memory commit are on other nodes, so each one counts as needing it.
+
+    Raises:
+        DamagedChunkError: All do, and the job has imported its start. It keeps them, so that it can
+            resume once the user has restored the chunk.
     """
     store, log = context.store, CommitLog(context.store)
     is_unusable: dict[tuple[str, str], bool] = {}
@@ -74,12 +78,14 @@ async def list_unusable_commits(context: NodeContext, digest: bytes) -> tuple[st
         )
         if commit is None:
             break
-        arguments = (store, context.job_id, commit, digest)
+        arguments = (store, context.job_id, commit, error.digest)
         is_unusable[commit.checkpoint_id, commit.level] = (
             commit.level == "memory"
             or await context.call_store(chunk_copies.needs_chunk, *arguments)
         )
     results = {checkpoint_id: value for (checkpoint_id, _), value in is_unusable.items()}
+    if context.settings.parameters.has_origin and all(results.values()):
+        raise error
     return tuple(key for key, value in results.items() if value)
 
 

@@ -136,7 +136,7 @@ class FilePublications:
             if not await run_in_thread(any, uses):
                 raise error  # No rollback computes an input's chunk again.
             context = self._context
-            checkpoint_ids = await list_unusable_commits(context, error.digest)
+            checkpoint_ids = await list_unusable_commits(context, error)
             # A later publication must not return to the manifests of a revoked commit.
             await context.call_store(context.store.delete_prefix, self._running_prefix)
             # After a fallback, `tree` says nothing about the job's present files and commits.

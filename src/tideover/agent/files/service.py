@@ -293,7 +293,7 @@ class FileService:
             return data
         if not (await self.find_chunk(error.digest)).is_referenced:
             raise error
-        checkpoint_ids = await list_unusable_commits(self._context, error.digest)
+        checkpoint_ids = await list_unusable_commits(self._context, error)
         abandon_chunk(self._context, error, checkpoint_ids)
         return None
 
