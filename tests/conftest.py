@@ -25,6 +25,7 @@ from tideover.native import build as native_build
 # No installation can remove these causes.
 HARDWARE_SKIP_REASONS = (
     "needs x86-64-v3",
+    "needs CPUID faulting",
     "a binding is visible only with two CPUs",
     "needs namespaces and /dev/fuse",
 )

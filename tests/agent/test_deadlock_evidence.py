@@ -6,6 +6,8 @@ import socket
 from unittest.mock import Mock
 
 from tests.agent.test_rank_links import GENERATION, create_plan
+from tests.file_storage.test_waits import count_unacknowledged
+from tests.harness.commands import wait_until
 from tideover.agent.sandboxes.confirmation import BlockedConfirmation
 from tideover.agent.sandboxes.rank_links import RankLinks
 from tideover.protocol.messages import Traffic
@@ -35,6 +37,8 @@ def test_counts_of_both_ends_are_exactly_the_payload():
             sender.sendall(bytes(size))
             select.select([receiver], [], [])
         near.recv(1)
+        # A delayed ACK could arrive between the two queries of a measurement.
+        wait_until(lambda: not any(map(count_unacknowledged, (near, far))), "the ACKs")
         assert initiator.measure_traffic(()) == (Traffic(1, 5, 3, 2),)
         assert acceptor.measure_traffic({0}) == (Traffic(1, 3, 5, 5, 5),)
         initiator.detach()

@@ -9,14 +9,21 @@ import pytest
 from tests.harness.commands import read_files
 from tests.harness.driver import JobDriver
 
+PRIVATE_DIRECTORIES = ("/tmp", "/var/tmp", "/dev/shm")
 OPTIONS = ("-n", 1, "--spares", 0)
 WAIT_FOR_INBOX = "echo started; until test -e CONTINUE; do sleep 0.1; done"
 
 
 @pytest.fixture
 def job():
-    """Ranks treat all below /tmp and /var/tmp as private, so this one is in the checkout."""
-    (parent := Path(__file__).parents[2] / "build").mkdir(exist_ok=True)
+    """Ranks treat all below /tmp and /var/tmp as private, so this one is in the checkout.
+
+    If the checkout is in such a directory itself, this one is in the home directory.
+    """
+    parent = Path(__file__).resolve().parents[2] / "build"
+    if any(parent.is_relative_to(Path(path).resolve()) for path in PRIVATE_DIRECTORIES):
+        parent = Path.home()
+    parent.mkdir(exist_ok=True)
     root = Path(tempfile.mkdtemp(dir=parent)).resolve()
     (root / "launch").mkdir()
     (root / "scratch").mkdir()

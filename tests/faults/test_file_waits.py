@@ -8,6 +8,7 @@ import shutil
 import signal
 import textwrap
 import time
+from pathlib import Path
 
 import psutil
 import pytest
@@ -16,6 +17,7 @@ from tests.harness import gated_jobs as gated
 from tests.harness.commands import list_children, wait_until
 from tests.harness.sandbox_job import SandboxJob
 from tideover.protocol import history
+from tideover.support.libc import Call
 
 MIB = 1 << 20
 # The bandwidth starts a server that can be suspended.
@@ -65,6 +67,11 @@ def suspend_process(process):
 def start_call(job):
     job.gates.open_count = 1
     job.wait_until(lambda: job.gates.list_reports("call", 0), "the call")
+
+
+def is_blocked_in_writev(process):
+    number = Path(f"/proc/{process.pid}/syscall").read_text().split()[0]
+    return number == str(Call.WRITEV.value) and process.status() != psutil.STATUS_TRACING_STOP
 
 
 def reclaim_during_call(sandbox_job, rank):
@@ -161,6 +168,8 @@ def test_takeover_succeeds_during_a_large_append(job):
     node = gated.find_node(sandbox_job.advance_to_gate(0), 0)
     with suspend_process(job.find_file_server()):
         start_call(job)
+        (process,) = gated.list_rank_processes(job, node)
+        wait_until(lambda: is_blocked_in_writev(process), "the append")  # A freeze before it works.
         os.kill(node.pid, signal.SIGTERM)
         time.sleep(8)  # The length of the notice.
         job.kill_nodes([node])
@@ -191,8 +200,9 @@ def test_lost_work_directory_is_a_fault_of_the_node(job):
         directory.mkdir()
     agents = [job.start_model_agent(*options, "--work-directory", item) for item in directories]
     job.wait_for_step(1, "committed_step")
-    for path in directories[1].rglob("*-root"):
-        shutil.rmtree(path)
+    for path in list(directories[1].rglob("*-root")):
+        while path.exists():  # The file server creates files meanwhile, and the agent removes them.
+            shutil.rmtree(path, ignore_errors=True)
     job.wait_for_events(history.RecoveryStarted)
     for agent in agents:
         job.assert_output(agent, expected)

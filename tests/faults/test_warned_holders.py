@@ -27,7 +27,8 @@ def test_each_warned_holder_sends_one_piece_at_a_time_and_the_commit_first(job):
     commit = CommitLog(job.store).read_tail().newest_commit
     # A third node's copy may have replaced a late one. These two have only each other's pieces.
     pairs = list(map(set, commit.holders))
-    warned_ids = next(pair for pair in pairs if pairs.count(pair) == 2)
+    partners = [pair for pair in pairs if pairs.count(pair) == 2]
+    warned_ids = min(partners, key=lambda pair: sum(bool(pair & other) for other in pairs))
     agents = {node.id: psutil.Process(node.pid) for node in nodes}
     # The notices must be simultaneous for the nodes that could receive a copy.
     for node_id in agents.keys() - warned_ids:

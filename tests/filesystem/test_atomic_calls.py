@@ -145,14 +145,16 @@ def test_stat_keeps_the_pages_of_a_large_mapping(job, path):
     ],
 )
 def test_time_of_a_mapped_write_does_not_depend_on_its_write_back(job, group, path, size):
-    job[0].run("Path(path).write_bytes(bytes(size))", path=path, size=size)
-    job[0].run("os.utime(path, (1000, 1000))")
-    job[0].run(f"{CONTROL_IMPORT}\nf = os.open(path, os.O_RDWR)")
-    job[0].run("send_command(Command.PREPARE_MAPPING, os.getpid(), os.fstat(f).st_ino)")
-    job[0].run("mapping = mmap.mmap(f, 0); mapping[0] = 1")
-    time_ns = job[group].run("os.stat(path).st_mtime_ns", path=path)
-    job[0].run("mapping.flush()")
-    assert job[group].run("os.stat(path).st_mtime_ns") == time_ns != 1000 * 10**9
+    """A write-back by the kernel just before the `stat` hides the bug, so five files must pass."""
+    for file_path in (f"{path}{index}" for index in range(5)):
+        job[0].run("Path(path).write_bytes(bytes(size))", path=file_path, size=size)
+        job[0].run("os.utime(path, (1000, 1000))")
+        job[0].run(f"{CONTROL_IMPORT}\nf = os.open(path, os.O_RDWR)")
+        job[0].run("send_command(Command.PREPARE_MAPPING, os.getpid(), os.fstat(f).st_ino)")
+        job[0].run("mapping = mmap.mmap(f, 0); mapping[0] = 1")
+        time_ns = job[group].run("os.stat(path).st_mtime_ns", path=file_path)
+        job[0].run("mapping.flush()")
+        assert job[group].run("os.stat(path).st_mtime_ns") == time_ns != 1000 * 10**9
 
 
 @pytest.mark.xfail(strict=True, reason="KB-15: the kernel adds the count to its own stale size")
