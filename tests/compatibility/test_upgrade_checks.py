@@ -139,8 +139,9 @@ def test_files_that_all_ranks_create_or_write_alike_are_accepted(released):
     released.select_script("c9594b4c", setup=setup, step=step)
     expected = released.run_reference()
     released.stop_release()
-    released.resume()
+    launcher = released.resume()
     released.assert_finishes(expected)
+    assert "symbolic links" not in launcher.stderr
 
 
 def test_first_release_job_stops_at_an_advancing_input(released):

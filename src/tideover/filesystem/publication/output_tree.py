@@ -208,7 +208,9 @@ class OutputTree(FileContents):
         files = self.list_files()
         self._directories = {file.path: file for file in files if stat.S_ISDIR(file.mode)}
         self._max_path_bytes = store.max_key_bytes - KEY_PREFIX_BYTES
-        sources, self.omitted_links = resolve_links(files, self._find_unchanged_input)
+        sources, links = resolve_links(files, self._find_unchanged_input)
+        prefixes = tuple(os.fsencode(f"{path}/") for path in settings.unpublished_directories)
+        self.omitted_links = [path for path in links if not path.startswith(prefixes)]
         paths = assign_output_paths(sources, settings, self._max_path_bytes)
         self._sources = {name: sources[path] for name, path in paths.items()}
 
