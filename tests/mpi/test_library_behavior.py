@@ -292,3 +292,22 @@ def test_duplicate_is_null_after_a_callback_has_failed(library, tmp_path):
         printf("%d%d", first == MPI_COMM_NULL, second == MPI_COMM_NULL);
         printf("%d", type == MPI_DATATYPE_NULL)"""
     check_output(library, build_statements(library, tmp_path, statements), tmp_path, "111")
+
+
+@use_libraries(MPICH_5)
+def test_window_whose_handler_is_unset_uses_that_of_the_world(library, tmp_path):
+    statements = """MPI_Win window;
+        MPI_Win_create_dynamic(MPI_INFO_NULL, world, &window);
+        MPI_Comm_set_errhandler(world, MPI_ERRORS_RETURN);
+        printf("%d", !MPI_Win_unlock(0, window));
+        MPI_Win_free(&window)"""
+    check_output(library, build_statements(library, tmp_path, statements), tmp_path, "0")
+
+
+@use_libraries(MPICH_5)
+def test_constructor_that_fails_returns_the_null_communicator(library, tmp_path):
+    statements = """MPI_Comm grid = world;
+        MPI_Comm_set_errhandler(world, MPI_ERRORS_RETURN);
+        MPI_Cart_create(world, 1, (int[]){2}, (int[]){0}, 0, &grid);
+        printf("%d", grid == MPI_COMM_NULL)"""
+    check_output(library, build_statements(library, tmp_path, statements), tmp_path, "1")

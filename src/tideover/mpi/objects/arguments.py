@@ -1,5 +1,6 @@
 """Decodes a call's inputs and writes its outputs, as the table of routines describes them."""
 
+import contextlib
 from collections.abc import Sequence
 from typing import Any
 
@@ -104,6 +105,14 @@ def check_output_addresses(context: Context, routine: Routine) -> None:
     for index in _list_output_indices(routine):
         is_valid = context.call.arguments[index] or routine.parameters[index].length is not None
         check_argument(is_valid, f"Argument {index + 1} is a null pointer.")
+
+
+def clear_communicator_outputs(context: Context, routine: Routine) -> None:
+    """A constructor that has failed returns MPI_COMM_NULL, if the address is valid."""
+    for index, parameter in enumerate(routine.parameters):
+        if parameter.kind == "comm" and parameter.direction == ">":
+            with contextlib.suppress(OSError):
+                context.call.write_output(index, pack_integers([HANDLES["COMM_NULL"]]))
 
 
 def write_outputs(context: Context, routine: Routine, result: Any) -> None:

@@ -149,8 +149,6 @@ def duplicate_communicator(
         return attributes.copy_attributes(context, original, duplicate) or handle
     except MpiError:
         remove_communicator(context, duplicate)
-        index = 2 if context.call.name.endswith("_with_info") else 1
-        context.call.write_output(index, pack_integers([HANDLES["COMM_NULL"]]))
         raise
 
 

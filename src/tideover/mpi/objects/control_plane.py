@@ -39,6 +39,7 @@ from tideover.mpi.objects import (  # noqa: F401
 )
 from tideover.mpi.objects.arguments import (
     check_output_addresses,
+    clear_communicator_outputs,
     decode_inputs,
     find_datatype,
     write_outputs,
@@ -87,6 +88,7 @@ class RankControlPlane:
             error = MpiError(ErrorClass.ARG, "An argument is not a valid address.")
         except (MemoryError, OverflowError, struct.error):
             error = MpiError(ErrorClass.ARG, "A count or an offset is too large.")
+        clear_communicator_outputs(context, routine)
         return errors.apply_error_handler(context, error, _find_owner(call, routine))
 
     def handle_error(

@@ -35,7 +35,8 @@ def apply_error_handler(context: Context, error: MpiError, handle: int) -> Outco
             code |= (1 + tables.error_count % _MESSAGE_COUNT) << _CLASS_BIT_COUNT
             tables.error_messages[code >> _CLASS_BIT_COUNT] = f"MPI_{context.call.name}: {error}"
     owner: Owner = tables.communicators.get(handle) or tables.windows.get(handle)
-    if isinstance(owner, Communicator) and owner.is_handler_unset and not context.is_open_mpi:
+    is_unset = isinstance(owner, Communicator | Window) and owner.is_handler_unset
+    if is_unset and not context.is_open_mpi:
         owner = None  # MPICH applies the default communicator's present handler.
     owner = owner or _get_default_communicator(tables)
     if context.call.name.startswith("File_"):
@@ -145,7 +146,7 @@ def set_error_handler(context: Context, owner: Owner, handler: ErrorHandler) -> 
         owner.error_handler = handler.handle
     else:
         context.tables.file_error_handler = handler.handle
-    if isinstance(owner, Communicator):
+    if isinstance(owner, Communicator | Window):
         owner.is_handler_unset = False
     retain_error_handler(context.tables, handler.handle)
     release_error_handler(context.tables, previous_handle)

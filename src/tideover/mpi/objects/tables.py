@@ -99,6 +99,7 @@ class Window(Struct, omit_defaults=True):
     flavor: The name after "MPI_WIN_FLAVOR_".
     sizes: The bytes of each rank's part. `units` are their displacement units.
     attributes_address: Memory of the rank that the predefined attributes point to.
+    is_handler_unset: `error_handler` is the initial one.
     """
 
     handle: int
@@ -112,6 +113,7 @@ class Window(Struct, omit_defaults=True):
     error_handler: int = HANDLES["ERRORS_ARE_FATAL"]
     name: bytes = b""
     attributes: dict[int, Attribute] = {}
+    is_handler_unset: bool = False
 
 
 class Group(Struct):

@@ -122,6 +122,7 @@ def _create_window(
         units=units,
         attributes_address=address,
         hints=hints,
+        is_handler_unset=True,
     )
     context.tables.windows[window.handle] = window
     limits = [UNBOUNDED] * len(sizes) if flavor == "DYNAMIC" else sizes
