@@ -86,6 +86,7 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [Review of the changed fault tests](review-of-the-changed-fault-tests.md)
 - [Review of the ported tests](review-of-the-ported-tests.md)
 - [Review of the source for maintainability](maintainer-review.md)
+- [Review of the tests of format 4](review-of-the-tests-of-format-4.md)
 - [Running Veros unmodified](veros.md)
 - [Silent differences between a sandbox and `mpiexec`](silent-differences.md)
 - [Slow nodes](slow-nodes.md)
