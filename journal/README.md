@@ -25,6 +25,7 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [An extension's run directory is the source's tree, laid over the host again](extension-run-directory.md)
 - [An independent test of takeovers](independent-test-of-takeovers.md)
 - [An independent test of the final system](independent-test-of-the-final-system.md)
+- [Independent tests of `bba3f8ca`, and of its fixes](independent-tests-of-format-4.md)
 - [Attributes that `state_dict()` omits](omitted-attributes.md)
 - [Audit of the promises](promise-audit.md)
 - [Baseline](baseline.md)
