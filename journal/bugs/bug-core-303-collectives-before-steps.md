@@ -8,3 +8,5 @@ every `checkpoint` then waited "until the job has repeated the steps to 3500". B
 **Fix.** They report the step word, and a commit is compared as one.
 
 **Tests.** `tests/protocol/test_lost_work.py`.
+
+The first version of this fix parsed the launch id of a job that waits and has none, so a request at that time crashed the coordinator. The simulator found that in three seeds, and seed 771 is now a test.

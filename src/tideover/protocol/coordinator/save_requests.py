@@ -55,7 +55,7 @@ class SaveRequests:
             self._known_epochs.add(epoch)
             self._awaited_at = self._environment.now
             header = self._map.header
-            is_relaunched = parse_epoch(header.launch_id or "") > epoch
+            is_relaunched = header.launch_id is not None and parse_epoch(header.launch_id) > epoch
             if has_no_ranks := is_relaunched or header.state in ("waiting", "launching"):
                 lost_work.add_loss(seconds_at_risk)  # No rank that ran at the call is left.
         # A request after a loss must only reach its own step, since the job may have no next one.
