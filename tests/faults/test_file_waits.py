@@ -190,11 +190,14 @@ def test_wait_for_the_store_that_no_freeze_can_end_does_not_fail_the_job(job):
     assert is_equal
 
 
-def test_lost_work_directory_is_a_fault_of_the_node(job):
-    """CORE-110."""
-    job.write_program(is_held=True)
+@pytest.mark.parametrize(
+    ("interval", "step"), [("0.3s", ""), ("5m", "os.stat('/proc/self')")], ids=["cut", "rank"]
+)
+def test_lost_work_directory_is_a_fault_of_the_node(job, interval, step):
+    """CORE-110. A cut or a rank is the first to miss the sandbox's mounts."""
+    job.write_program(step=step and f"import os; {step}", is_held=True)
     expected = job.run_reference()
-    options = ("--checkpoint-interval=0.3s", *gated.LONG_FAILURE_TIMEOUT)
+    options = (f"--checkpoint-interval={interval}", *gated.LONG_FAILURE_TIMEOUT)
     directories = [job.root / f"work-{index}" for index in range(2)]
     for directory in directories:
         directory.mkdir()

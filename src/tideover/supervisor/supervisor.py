@@ -30,6 +30,7 @@ from tideover.supervisor.ranks import RankTrees
 from tideover.supervisor.shadowing import GroupShadow
 from tideover.supervisor.stream_pacing import StreamPacer
 from tideover.supervisor.words import StepWords
+from tideover.support import procfs
 from tideover.support.channel import receive_message, send_message
 from tideover.support.exits import describe_exit
 from tideover.tracing.tracer import Exited, Killed
@@ -79,8 +80,10 @@ class Supervisor:
         try:
             yield
         except ProgramError as error:
+            _check_mounts()
             self._end_ranks(messages.Failed("error", str(error)))
         except RankFailedError as error:
+            _check_mounts()
             self._end_ranks(error.event)
 
     def request_connection(self, rank: int, peer_rank: int) -> None:
@@ -207,6 +210,7 @@ class Supervisor:
 
     def _check_exit(self, rank: int, exit_code: int) -> None:
         """A signal may be the node's fault, so it counts as a crash, which is tried again."""
+        _check_mounts()
         self._mpi.handle_events()  # An abort has the better message.
         self._check_commands()
         with contextlib.suppress(FileNotFoundError):
@@ -276,3 +280,11 @@ class Supervisor:
             send_message(self._channel, message)
         except ConnectionError:
             os._exit(0)
+
+
+def _check_mounts() -> None:
+    """End the sandbox with an `OSError` if its mount point was removed, which detaches all mounts.
+
+    A rank's error or result is then the node's fault, and the job rolls back.
+    """
+    procfs.read_status(os.getpid())
