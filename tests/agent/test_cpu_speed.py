@@ -63,3 +63,21 @@ def test_counters_cover_own_cpus_and_only_ranks():
     assert counters.steal_seconds.keys() == os.sched_getaffinity(0)
     assert list(counters.delay_seconds) == [os.getpid()]
     assert measure_probe_rate() > 0
+
+
+@pytest.mark.parametrize("field", ["transfer_seconds", "agent_seconds"])
+def test_steal_time_during_the_load_of_the_runtime_does_not_count(field):
+    meter = SpeedMeter()
+    for index in range(10):
+        loaded_seconds = 5.0 * max(0, index - 4)
+        counters = CpuCounters(10.0 * index, 0, {0: loaded_seconds}, {}, **{field: loaded_seconds})
+        meter.add_counters(counters, 8)
+    assert meter.speed.rate == 8
+
+
+def test_busy_share_has_the_cpu_time_the_delay_and_the_steal_time_of_the_busiest_rank():
+    meter = SpeedMeter()
+    for index in range(4):
+        counters = create_counters(index, 0, [5], [0, 0.5])
+        meter.add_counters(counters._replace(cpu_seconds={0: 0.8 * index, 1: 0.5 * index}), 8)
+    assert meter.speed.busy_share == pytest.approx(0.2)

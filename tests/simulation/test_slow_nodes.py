@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import msgspec
 import pytest
 
 from tests.simulation.run import run_scenario, select_entries
@@ -12,9 +13,14 @@ from tests.simulation.scenarios import (
     Scenario,
     generate_scenario,
 )
+from tests.simulation.world import World
 from tideover.analysis.event_index import EventIndex
 from tideover.analysis.report.tables import group_problems
 from tideover.protocol import history
+from tideover.protocol.messages import CpuSpeed
+
+# A node reports a measured speed for this long.
+SAMPLE_SECONDS = 10.0
 
 
 def run_with_slow_nodes(indices, *faults, **settings):
@@ -69,3 +75,60 @@ def test_moves_off_slow_nodes_overlap_with_faults(seed, monkeypatch):
     slow_ids = ("node-1", "node-5", "node-7")
     world = run_scenario(replace(generate_scenario(seed), slow_cpu_ids=slow_ids))
     assert select_entries(world, history.JobEnded)[-1].outcome.state == "finished"
+
+
+def set_slow(host, is_slow, busy_share=1.0):
+    speed = CpuSpeed(1 if is_slow else 3, host._measurements.speed.cpu_set_id, busy_share)
+    host._measurements = msgspec.structs.replace(host._measurements, speed=speed)
+
+
+def run_until(world, predicate):
+    while not (result := predicate()):
+        assert world.now < 2000
+        world.run_next()
+    return result
+
+
+def start_world():
+    settings = {
+        "checkpoint_interval_seconds": 60.0,
+        "max_loss_seconds": 600.0,
+        "uses_shadows": False,
+    }
+    world = World(
+        Scenario(
+            slow_cpu_ids=(),
+            transfer_seconds=24.0,
+            time_spread=0.1,
+            step_count=300,
+            step_seconds=1.0,
+            settings=settings,
+        )
+    )
+    run_until(world, lambda: world.highest_step)
+    source = next(host for host in world.get_live_hosts() if host.instances)
+    target = next(host for host in world.get_live_hosts() if not host.instances)
+    return world, source, target
+
+
+@pytest.mark.parametrize("slow_seconds", [SAMPLE_SECONDS, 200.0])
+def test_group_does_not_move_back_from_a_node_that_became_slow(slow_seconds):
+    world, source, target = start_world()
+    set_slow(source, True)
+    run_until(world, lambda: target.instances)
+    set_slow(source, False)
+    set_slow(target, True)
+    run_until(world, lambda: any(item.generation for item in target.instances.values()))
+    world.call_later(slow_seconds, set_slow, target, False)
+    run_until(world, lambda: world.store.records[-1].outcome)
+    assert list_moves(world) == [(source.id, target.id)]
+
+
+@pytest.mark.parametrize(("busy_share", "slow_seconds"), [(0.1, 200.0), (0.3, 80.0)])
+def test_group_stays_while_its_node_has_cost_less_than_a_move(busy_share, slow_seconds):
+    world, source, _ = start_world()
+    run_until(world, lambda: world.highest_step > 10)
+    set_slow(source, True, busy_share)
+    world.call_later(slow_seconds, set_slow, source, False)
+    run_until(world, lambda: world.store.records[-1].outcome)
+    assert not list_moves(world)

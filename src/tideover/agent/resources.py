@@ -186,7 +186,7 @@ class NodeResources:
         self._rank_pids = [pid for pid, usage in usages.items() if usage.role == "rank"]
         self.rank_bytes = sum(usages[pid].anonymous_bytes for pid in self._rank_pids)
         self.activity.add_sample(usages, time.monotonic())
-        self.speed_meter.add_sample(usages)
+        self.speed_meter.add_sample(usages, context.cache.get_transfer_seconds())
         for pid in usages.keys() - self._known_pids:
             raise_oom_score(pid)
         self._known_pids = set(usages)

@@ -421,11 +421,13 @@ class Progress(Value, frozen=True):
 class CpuSpeed(Value, frozen=True):
     """The `rate` at which a node runs a fixed computation, times the share of a CPU that it gets.
 
-    Nodes that run on the same CPUs of one machine have the same `cpu_set_id`.
+    Nodes that run on the same CPUs of one machine have the same `cpu_set_id`. `busy_share` is the
+    share of the time in which the busiest rank has needed a CPU, or 1 on a node without ranks.
     """
 
     rate: float
     cpu_set_id: int
+    busy_share: float = 1.0
 
 
 class Measurements(Value, frozen=True):

@@ -11,6 +11,8 @@ from tideover.protocol.messages import CpuSpeed
 
 # A node is slow if the median host is this many times as fast, and its replacement must be too.
 SLOW_FACTOR = 1.5
+# Ranks that lose less of their time to a slow node mostly wait for something else.
+MIN_LOST_SHARE = 0.1
 
 
 def compute_relative_speeds(
@@ -34,6 +36,11 @@ def compute_relative_speeds(
 def is_slow(relative_speed: float) -> bool:
     """Return whether a node with this result of `compute_relative_speeds` should lose its ranks."""
     return SLOW_FACTOR * relative_speed < 1
+
+
+def compute_lost_share(relative_speed: float, busy_share: float) -> float:
+    """Return the most of the job's time that a node of median speed would save."""
+    return busy_share * (1 - relative_speed)
 
 
 def choose_replacements(

@@ -102,7 +102,7 @@ class BundleCache:
         self.leftovers: dict[int, tuple[BundlePages, float]] = {}
         self.stagings: dict[Staging, asyncio.Event] = {}
         self.transfer_count = self.refused_bytes = 0
-        self.active_at = 0.0
+        self.active_at = self._ended_transfer_seconds = self._transfers_started_at = 0.0
         self.handle_transfer_start: Callable[[], None] = lambda: None
         self.balance_lock = asyncio.Lock()
         self._submit = submit
@@ -111,6 +111,8 @@ class BundleCache:
     @contextlib.contextmanager
     def count_transfer(self) -> Iterator[None]:
         """Mark work that a commit may wait for, and that a spill should not delay."""
+        if not self.transfer_count:
+            self._transfers_started_at = time.monotonic()
         self.transfer_count += 1
         self.handle_transfer_start()
         try:
@@ -118,6 +120,13 @@ class BundleCache:
         finally:
             self.transfer_count -= 1
             self.active_at = time.monotonic()
+            if not self.transfer_count:
+                self._ended_transfer_seconds += self.active_at - self._transfers_started_at
+
+    def get_transfer_seconds(self) -> float:
+        """Return the total time for which `transfer_count` has been positive."""
+        running_seconds = time.monotonic() - self._transfers_started_at
+        return self._ended_transfer_seconds + running_seconds * bool(self.transfer_count)
 
     def count_own_bytes(self) -> int:
         """Return the size of the local groups' ranks, as far as the held bundles show it."""
