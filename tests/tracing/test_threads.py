@@ -5,6 +5,7 @@ import subprocess
 import pytest
 
 from tests.namespaces.harness import PROGRAM_DIRECTORY, read_status, wait_until
+from tideover.tracing.interruptible_calls import MAX_WATCHED_COUNT
 
 RUN_THREAD = "(thread := threading.Thread(target=int)).start(), thread.join()"
 
@@ -71,3 +72,39 @@ def test_transfer_that_no_signal_has_shortened_is_not_continued(driver):
     """)
     driver.freeze_and_thaw()
     assert driver.evaluate("receiver.recvmsg(8, 64, socket.MSG_WAITALL)[0].decode()") == "part"
+
+
+def test_only_a_descriptor_that_can_end_a_call_early_stops_a_thread(driver):
+    """A ptrace stop counts as a voluntary context switch, and these calls never wait."""
+    driver.start_expressions(f"""
+        {RUN_THREAD}
+        def count_stops(function):
+            first_count = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+            for _ in range(100):
+                function()
+            return (resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw - first_count) // 100
+        socket.socket(socket.AF_UNIX).connect_ex("/absent")
+        file, (reader, writer) = os.memfd_create("file"), os.pipe()
+        sender, receiver = socket.socketpair()
+        socket.send_fds(sender, [b"x"], [writer])
+        received = socket.recv_fds(receiver, 1, 1)[1][0]
+        device, replaced = os.open("/dev/zero", os.O_RDONLY), os.dup2(writer, 50)
+        def pass_bytes(descriptor, size):
+            os.write(descriptor, bytes(size)), os.read(reader, size)
+    """)
+    unwatched = ["os.write(file, bytes(8192)), os.pread(file, 8, 0)", "pass_bytes(writer, 4096)"]
+    watched = [f"pass_bytes({name}, 4097)" for name in ("writer", "received", "replaced")]
+    watched += ["os.pread(device, 8, 0)", "os.write(sender.fileno(), b'')"]
+    counts = [driver.evaluate(f"count_stops(lambda: ({call}))") for call in unwatched + watched]
+    assert counts == [0] * len(unwatched) + [2] * len(watched)
+
+
+@pytest.mark.parametrize("pipe_count", [5, 100])
+def test_new_pipes_need_a_bounded_number_of_filters(driver, pipe_count):
+    def count_filters():
+        return int(read_status(driver.list_ranks()[0].pid)["Seccomp_filters"])
+
+    driver.start_expressions(RUN_THREAD)
+    first_count = count_filters()
+    driver.evaluate(f"len([os.pipe() for _ in range({pipe_count})])")
+    assert min(pipe_count, 10) <= count_filters() - first_count <= MAX_WATCHED_COUNT + 1

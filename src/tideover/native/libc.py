@@ -9,6 +9,7 @@ from tideover.support.call_numbers import Call
 
 _CLOCK_MONOTONIC = 1
 _READ, _WRITE, _FCNTL, _F_SETSIG = int(Call.READ), int(Call.WRITE), int(Call.FCNTL), 10
+_RECVMSG = int(Call.RECVMSG)
 # `struct epoll_event` is packed on x86-64 only.
 EPOLL_DATA_OFFSET = 8 if IS_AARCH64 else 4
 EPOLL_EVENT_SIZE = EPOLL_DATA_OFFSET + 8
@@ -52,11 +53,7 @@ def sendmsg(descriptor: int, message: SocketMessage, flags: int) -> int: ...
 @external
 def recv(descriptor: int, address: int, size: int, flags: int) -> int: ...
 @external
-def recvmsg(descriptor: int, message: SocketMessage, flags: int) -> int: ...
-@external
 def close(descriptor: int) -> Int32: ...
-@external
-def fcntl(descriptor: int, command: int, argument: int) -> Int32: ...
 @external
 def poll(entries: int, count: int, milliseconds: int) -> Int32: ...
 @external
@@ -91,7 +88,7 @@ def clock_gettime(clock: int, time: Int64Array) -> Int32: ...
 def __errno_location() -> Int32Array: ...
 
 
-# The seccomp filters do not report these three calls if the runtime's own code makes them.
+# The seccomp filters do not report these calls if the runtime's own code makes them.
 @native
 def eventfd_read(descriptor: int, value_address: int) -> int:
     return call_system(_READ, descriptor, value_address, 8, 0, 0, 0)
@@ -105,8 +102,18 @@ def eventfd_write(descriptor: int, value: int) -> int:
 
 
 @native
+def recvmsg(descriptor: int, message: SocketMessage, flags: int) -> int:
+    return call_system(_RECVMSG, descriptor, message, flags, 0, 0, 0)
+
+
+@native
+def fcntl(descriptor: int, command: int, argument: int) -> int:
+    return call_system(_FCNTL, descriptor, command, argument, 0, 0, 0)
+
+
+@native
 def set_descriptor_signal(descriptor: int, signal_number: int) -> int:
-    return call_system(_FCNTL, descriptor, _F_SETSIG, signal_number, 0, 0, 0)
+    return fcntl(descriptor, _F_SETSIG, signal_number)
 
 
 @native

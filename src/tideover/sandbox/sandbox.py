@@ -69,7 +69,7 @@ class Sandbox:
         cpu: VirtualCpu | None = None,
     ) -> None:
         self.tracer = Tracer(
-            self._describe_refusal, cpu, create_thread_filter(), create_lock_filter()
+            self._describe_refusal, cpu, create_thread_filter, create_lock_filter()
         )
         self._is_isolated = False
         self.prepare_attachment: Callable[[int], None] = lambda tid: None

@@ -1,33 +1,83 @@
 """The further seccomp filters of a process that has threads, or that locks its future mappings."""
 
+import fcntl
+import os
+import select
 import socket
+from collections.abc import Mapping
+from types import MappingProxyType
 
 from tideover.sandbox import seccomp
 from tideover.sandbox.allowlist import THREAD_CLONE_CASE
 from tideover.sandbox.seccomp import ALLOW, RUNTIME_CODE_CASE, TRACE, Case, Comparison, Rule
+from tideover.support.address_space import get_first_runtime_descriptor
 from tideover.support.libc import PAGE_SIZE, Call
 from tideover.tracing.injected_calls import AddedFilter
 from tideover.tracing.interruptible_calls import THREAD_FILTER_DATA
 from tideover.tracing.memory_locks import FLAG_CALLS, LOCK_FILTER_DATA, MAPPING_CALLS
 from tideover.tracing.transfers import FLAG_INDICES, READ_CALLS, WRITE_CALLS
+from tideover.tracing.watched_descriptors import CREATING_CALLS, REPLACING_CALLS, DescriptorKind
 
 _OBSERVE = TRACE + THREAD_FILTER_DATA
 _MAX_ATOMIC_RANDOM_BYTES = 256  # getrandom(2)
-_OTHER_CALLS = (
-    *(Call.ACCEPT, Call.ACCEPT4, Call.CONNECT),
-    *(Call.COPY_FILE_RANGE, Call.SENDFILE, Call.SEMOP),
-)
+_OTHER_CALLS = (Call.COPY_FILE_RANGE, Call.SENDFILE, Call.SEMOP)
 
 
-def create_thread_filter() -> AddedFilter:
-    """It reports each call for which `transfers` has a remainder, or `waits` lists EINTR."""
+def create_thread_filter(
+    descriptors: Mapping[int, DescriptorKind] | None = MappingProxyType({}), is_first: bool = True
+) -> AddedFilter:
+    """It reports each call for which `transfers` has a remainder, or `waits` lists EINTR.
+
+    Args:
+        descriptors: Those whose reads and writes it reports, or None for all.
+        is_first: Whether the process has no such filter yet.
+    """
     rules: dict[int, Rule] = {
-        **dict.fromkeys((*READ_CALLS, *WRITE_CALLS), Rule(_OBSERVE, (RUNTIME_CODE_CASE,))),
+        call: _create_transfer_rule(call, descriptors) for call in (*READ_CALLS, *WRITE_CALLS)
+    }
+    return _compile_added_filter(rules | _create_fixed_rules() if is_first else rules)
+
+
+def _create_transfer_rule(call: Call, descriptors: Mapping[int, DescriptorKind] | None) -> Rule:
+    if descriptors is None:
+        return Rule(_OBSERVE, (RUNTIME_CODE_CASE,))
+
+    def match_kinds(*kinds: DescriptorKind) -> list[Case]:
+        numbers = [number for number, kind in descriptors.items() if kind in kinds]
+        return [Case(0, Comparison.EQUAL, number, _OBSERVE) for number in numbers]
+
+    cases = [RUNTIME_CODE_CASE, *match_kinds(DescriptorKind.DEVICE)]
+    cases.append(Case(0, Comparison.AT_LEAST, get_first_runtime_descriptor(), _OBSERVE))
+    if call not in (Call.PREAD64, Call.PREADV):
+        cases += match_kinds(DescriptorKind.SOCKET)
+    if call == Call.WRITE:  # Up to PIPE_BUF bytes are atomic.
+        cases.append(Case(2, Comparison.EQUAL, 0, ALLOW, -select.PIPE_BUF & 0xFFFFFFFF))
+        cases.append(Case(2, Comparison.EQUAL, select.PIPE_BUF, ALLOW))
+    if call in WRITE_CALLS:
+        cases += match_kinds(DescriptorKind.PIPE)
+    return Rule(ALLOW, tuple(cases))
+
+
+def _create_fixed_rules() -> dict[int, Rule]:
+    duplications = (fcntl.F_DUPFD, fcntl.F_DUPFD_CLOEXEC)
+    return {
         **dict.fromkeys(_OTHER_CALLS, Rule(_OBSERVE)),
         **{
             call: Rule(_OBSERVE, (Case(index, Comparison.HAS_ANY_BIT, socket.MSG_DONTWAIT, ALLOW),))
             for call, index in FLAG_INDICES.items()
         },
+        **dict.fromkeys((*CREATING_CALLS, *REPLACING_CALLS), Rule(_OBSERVE, (RUNTIME_CODE_CASE,))),
+        Call.OPENAT: Rule(
+            _OBSERVE, (RUNTIME_CODE_CASE, Case(2, Comparison.HAS_ANY_BIT, os.O_DIRECTORY, ALLOW))
+        ),
+        Call.FCNTL: Rule(
+            ALLOW,
+            (
+                RUNTIME_CODE_CASE,
+                *(Case(1, Comparison.EQUAL, command, _OBSERVE) for command in duplications),
+            ),
+        ),
+        Call.SOCKET: Rule(_OBSERVE, (Case(0, Comparison.EQUAL, socket.AF_UNIX, ALLOW),)),
         **dict.fromkeys(
             (Call.EPOLL_WAIT, Call.EPOLL_PWAIT),
             Rule(_OBSERVE, (Case(3, Comparison.EQUAL, 0, ALLOW),)),
@@ -38,7 +88,6 @@ def create_thread_filter() -> AddedFilter:
         # The data tells the tracer that the process has this filter.
         Call.CLONE: Rule(ALLOW, (THREAD_CLONE_CASE._replace(action=_OBSERVE),)),
     }
-    return _compile_added_filter(rules)
 
 
 def create_lock_filter() -> AddedFilter:

@@ -20,7 +20,7 @@ from tideover.tracing.batch import CONTROL_ADDRESSES, CallBatch
 from tideover.tracing.call_restarts import CallRestarts
 from tideover.tracing.fault_actions import FaultActions
 from tideover.tracing.injected_calls import AddedFilter
-from tideover.tracing.interruptible_calls import InterruptibleCalls
+from tideover.tracing.interruptible_calls import CreateThreadFilter, InterruptibleCalls
 from tideover.tracing.memory_locks import MemoryLocks
 from tideover.tracing.observed_calls import SENDING_CALLS, ObservedCalls
 from tideover.tracing.ptrace import Event, Request
@@ -83,7 +83,7 @@ class Tracer:
         self,
         policy: CallPolicy,
         cpu: virtual_cpu.VirtualCpu | None = None,
-        thread_filter: AddedFilter | None = None,
+        create_thread_filter: CreateThreadFilter | None = None,
         lock_filter: AddedFilter | None = None,
     ) -> None:
         self._policy, self._cpu = policy, cpu
@@ -92,7 +92,7 @@ class Tracer:
         self._trees = TracedTrees(self._statuses, self._signals, self._tracees, {})
         self._calls = ObservedCalls(self._trees)
         self._restarts = CallRestarts(self._statuses)
-        self._interruptible = InterruptibleCalls(self._trees, thread_filter)
+        self._interruptible = InterruptibleCalls(self._trees, create_thread_filter)
         self._fault_actions = FaultActions(self._statuses)
         self._signal_targets = SignalTargets()
         self.memory_locks = MemoryLocks(self._statuses, lock_filter)
@@ -429,6 +429,7 @@ class Tracer:
         self.layout_stack_limits.pop(tid, None)
         self.memory_locks.set_flags(tid, 0)
         self._fault_actions.forget_process(tid)
+        self._interruptible.forget_process(tid)
         self._root_pids.discard(tid)
         self._starting_pids.discard(tid)
         self._calls.forget_thread(tid)

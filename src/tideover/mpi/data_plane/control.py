@@ -88,7 +88,7 @@ def _receive_message(plane: Plane, descriptor: int, words: Int64Array) -> int:
     message.first_address, message.first_size = words, MESSAGE_SIZE
     message.control, message.control_size = allocate_on_stack(_RIGHTS_SIZE), _RIGHTS_SIZE
     size = libc.recvmsg(descriptor, message, _RECEIVE_FLAGS)
-    while size < 0 and libc.get_errno() == EINTR:
+    while size == -EINTR:
         size = libc.recvmsg(descriptor, message, _RECEIVE_FLAGS)
     if size != MESSAGE_SIZE:
         libc.abort_with_error(plane.failure_message, ECONNRESET)
