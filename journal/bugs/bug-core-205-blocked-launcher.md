@@ -6,5 +6,5 @@ Found by an independent tester (a language model), with Ctrl-Z, Ctrl-S, and an S
   The launcher drew its progress bar on its own loop, where a stalled terminal blocked it, and a closed one raised an error that killed all nodes.
 - Fix: An agent queues what the launcher does not take. A capture waits until the lines before it have left the node, which the blocking call had ensured,
   so a suspended launcher delays commits and loses no line. A thread draws the bar.
-- Remains: Beyond 16 MiB in one agent's queue, the call blocks as before. Back pressure on the ranks' pipes is the fix of LIMIT-101.
+- At first the call still blocked beyond 16 MiB in one agent's queue. [Back pressure](bug-limit-101-fast-printing.md) now bounds that queue.
 - Tests: `tests/launcher/test_blocked_launcher.py`

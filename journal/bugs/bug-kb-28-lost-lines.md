@@ -15,5 +15,15 @@ To put the unwritten batches into the bundle would need no wait at all. But a no
 
 **Cost.** With agents, a commit's latency includes a write of the lines, which overlaps with the hashing and the copies, and one by the coordinator.
 
-**Open.** A commit does not wait for the launcher of `tideover run`. If that is killed while it is behind, and a checkpoint has reached the store meanwhile, the lines before it are lost.
+## Under a launcher
+
+If `tideover run` was killed while it was behind, and a checkpoint had reached the store meanwhile, the lines before it were lost.
+
+An agent now keeps its text until the launcher confirms the write. If that fails, or takes over 1 s at a capture, the agent writes the text itself, as above. Both copies have one serial, and a reader shows the first.
+A resume does not take an agent's copy for printed. To only wait for the launcher would have let Ctrl-Z stop all commits. To let only the agents write would have lost the last second of a killed node's standard error.
+
+**Tests.** `tests/launcher/test_killed_launchers_lines.py`, `tests/agent/test_text_floods.py`.
+
+**Cost.** A commit that follows printed text includes the launcher's write, which overlaps with the hashing and the copies. A record has about 12 bytes more.
+
 A store that has room for a record and none for the lines gets the record first.

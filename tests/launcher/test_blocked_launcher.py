@@ -24,6 +24,18 @@ for part in range(2):
     for index in range(2000):
         print(MPI.COMM_WORLD.rank, part, index, "x" * 1000, flush=True)
 """
+FLOODING_PROGRAM = """
+import itertools, os, select
+from gate import pass_gate
+from mpi4py import MPI
+
+pass_gate(MPI.COMM_WORLD)
+for index in itertools.count():
+    if index > 3000 and not select.select([], [1], [], 2)[1]:
+        break
+    os.write(1, b"%d %s\\n" % (index, b"x" * 1000))
+pass_gate(MPI.COMM_WORLD)
+"""
 OPTIONS = ("--nodes", "2", "--failure-timeout", "30s", "model.py")
 
 
@@ -42,6 +54,26 @@ def test_suspended_launcher_blocks_no_agent(job):
     assert job.finish()["rollback_count"] == 0
     lines = launcher.stdout.splitlines()
     assert len(lines) == len(set(lines)) == 8000
+
+
+def test_suspended_launcher_blocks_a_rank_that_prints_without_limit(job):
+    """CORE-205, LIMIT-101. The rank fills its pipe, and its agent still answers."""
+    (job.directory / "model.py").write_text(FLOODING_PROGRAM)
+    launcher = job.start("--nodes", 1, "--spares", 0, "--failure-timeout", "30s", "model.py")
+    job.wait_until(lambda: job.gates.arrivals, "the first gate")
+
+    launcher.process.send_signal(signal.SIGSTOP)
+    job.gates.open_count = 1
+    job.wait_until(lambda: 1 in job.gates.arrivals, "a pipe that stays full")
+    job.wait_for_status(lambda status: status.state == "running")
+    launcher.process.send_signal(signal.SIGCONT)
+    job.run_command("checkpoint")
+    job.gates.release()
+
+    assert job.finish()["rollback_count"] == 0
+    indices = [int(line.split()[0]) for line in launcher.stdout.splitlines()]
+    assert indices == list(range(len(indices)))
+    assert len(job.run_command("logs").split("x" * 1000)) == len(indices) + 1
 
 
 def test_terminal_that_stalls_and_hangs_up_saves_the_job(job):

@@ -5,14 +5,20 @@ import select
 import threading
 import time
 
-from tideover.supervisor.stream_pacing import MAX_IMMEDIATE_READ_COUNT, StreamPacer
+from tideover.supervisor.stream_pacing import (
+    CREDIT_BYTES,
+    CREDIT_COUNT,
+    MAX_IMMEDIATE_READ_COUNT,
+    StreamPacer,
+)
 from tideover.supervisor.streams import LinePosition, RankStreams
 
 
-def create_pacer():
+def create_pacer(report_used_credit=None):
     events = []
     ranks = [RankStreams(rank, LinePosition(), events.append) for rank in range(2)]
-    return StreamPacer(ranks), [rank.stdout.write_descriptor for rank in ranks], events
+    pacer = StreamPacer(ranks, report_used_credit or (lambda: pacer.add_credit()))
+    return pacer, [rank.stdout.write_descriptor for rank in ranks], events
 
 
 def test_only_the_rank_that_prints_often_is_paused():
@@ -46,3 +52,19 @@ def test_output_beyond_the_pipes_capacity_arrives_in_order():
         pacer.read_available()
         pacer.update()
     assert [line for event in events for line in event.lines] == expected
+
+
+def test_no_pipe_is_read_without_a_credit():
+    """LIMIT-101."""
+    used_credits = []
+    pacer, descriptors, events = create_pacer(lambda: used_credits.append(1))
+    while len(used_credits) < CREDIT_COUNT:
+        os.write(descriptors[0], b"\n" * (CREDIT_BYTES // 32))
+        pacer.read_available()
+    events.clear()
+    os.write(descriptors[1], b"other\n")
+    pacer.read_available()
+    assert not events
+    pacer.add_credit()
+    pacer.read_available()
+    assert [event.lines for event in events] == [[b"other\n"]]

@@ -115,14 +115,15 @@ class Agent:
             record=self._record,
             save_events=lambda: self._reporter.save_events(context),
             wait_for_lines=lambda: self._reporter.wait_for_lines(),
-            save_lines=lambda is_switch: self._lines.save_lines(is_switch),
+            save_lines=lambda is_switch: self._save_lines(is_switch),
             outbound=TokenBucket(settings.link_bytes_per_second),
             inbound=TokenBucket(settings.link_bytes_per_second),
+            is_text_behind=lambda: self._reporter.is_behind,
         )
         self._resources = NodeResources(context)
         self._is_supervised = supervisor is not None
         self._reporter: Reporter = (
-            SupervisedReporter(supervisor, self._handle_supervisor_request)
+            SupervisedReporter(supervisor, self._handle_supervisor_request, context.store, job)
             if supervisor
             else StandaloneReporter(context.store, settings.node_id, job)
         )
@@ -359,8 +360,7 @@ class Agent:
                 is_found = await run_in_thread(has_nonce, *arguments)
                 await self._context.network.reply(connection, is_found)
             case requests.LogBatchRequest():
-                if self._reporter.logs:
-                    self._reporter.logs.add_batch(request.name, request.data)
+                self._reporter.logs.add_batch(request.name, request.data)
                 await self._context.network.reply(connection, None)
             case requests.DrainRequest():
                 self._submit(events.DrainRequested(request.is_cancelled))
@@ -456,6 +456,10 @@ class Agent:
         except TimeoutError:
             pass  # Only the event log's end and clean-up are left undone.
         await self._lines.send_lines()
+
+    async def _save_lines(self, is_switch: bool) -> None:
+        await self._reporter.record_unwritten_text(0.0 if is_switch else WRITE_SECONDS)
+        await self._lines.save_lines(is_switch)
 
     async def _append(self, record: Record) -> None:
         await self._lines.write_lines(record)

@@ -50,6 +50,7 @@ class NodeContext:
         save_events: Returns when the entries so far would outlast the loss of this node.
         wait_for_lines: Likewise for the ranks' lines, if a launcher prints them.
         save_lines: Returns when no commit can precede those lines. Its argument is `is_switch`.
+        is_text_behind: Returns whether the ranks must not print more for now.
         outbound: The cap on the node's link for bytes sent; `inbound` for bytes received.
         received_bytes: About how many bytes of pieces have arrived from peers.
         store_rejection: Why the store refuses this node's requests, until one of them succeeds.
@@ -70,6 +71,7 @@ class NodeContext:
     save_lines: Callable[[bool], Coroutine[Any, Any, None]]
     outbound: TokenBucket
     inbound: TokenBucket
+    is_text_behind: Callable[[], bool] = lambda: False
     file_servers: set[RunningFileServer] = field(default_factory=set, init=False)
     received_bytes: int = field(default=0, init=False)
     store_failure_counts: dict[object, int] = field(default_factory=dict, init=False)

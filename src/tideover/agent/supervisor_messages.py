@@ -10,7 +10,7 @@ import msgspec
 from tideover.protocol.history import AnyEntry, Phase
 from tideover.protocol.identifiers import Epoch
 from tideover.protocol.status import JobStatus
-from tideover.store.rank_logs import OutputLines
+from tideover.store.rank_logs import OutputLines, Serial
 
 
 class SupervisorMessage(msgspec.Struct, frozen=True, tag=True):
@@ -30,10 +30,13 @@ class LinesPrinted(SupervisorMessage, frozen=True):
     generation: Epoch
     first_index: int
     lines: list[bytes]
+    serial: Serial | None = None
 
     def create_record(self) -> OutputLines:
         """Return the lines as a log has them."""
-        return OutputLines(time.time(), self.rank, 0, self.first_index, self.lines, self.generation)
+        return OutputLines(
+            time.time(), self.rank, 0, self.first_index, self.lines, self.generation, self.serial
+        )
 
 
 class LinesBatch(SupervisorMessage, frozen=True):
@@ -47,6 +50,20 @@ class ErrorTextPrinted(SupervisorMessage, frozen=True):
 
     rank: int
     text: bytes
+    serial: Serial | None = None
+
+
+class ConfirmText(SupervisorMessage, frozen=True):
+    """Asks for the write of the ranks' text so far, which has taken `message_count` messages."""
+
+    message_count: int
+
+
+class TextConfirmed(SupervisorMessage, frozen=True):
+    """Answers `ConfirmText` after a write to the store, or an attempt."""
+
+    message_count: int
+    is_written: bool
 
 
 class StatusChanged(SupervisorMessage, frozen=True):
@@ -101,8 +118,20 @@ class Continue(SupervisorMessage, frozen=True):
 
 
 ToSupervisor = (
-    EntryRecorded | LinesBatch | ErrorTextPrinted | StatusChanged | AgentFailed | BreakpointReached
+    EntryRecorded
+    | LinesBatch
+    | ErrorTextPrinted
+    | StatusChanged
+    | AgentFailed
+    | BreakpointReached
+    | ConfirmText
 )
 FromSupervisor = (
-    DeliverNotice | RequestStop | SetPartition | SetStepGate | SetBreakpoints | Continue
+    DeliverNotice
+    | RequestStop
+    | SetPartition
+    | SetStepGate
+    | SetBreakpoints
+    | Continue
+    | TextConfirmed
 )

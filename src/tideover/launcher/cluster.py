@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from tideover.agent.supervisor_messages import (
     AgentFailed,
     BreakpointReached,
+    ConfirmText,
     Continue,
     EntryRecorded,
     ErrorTextPrinted,
@@ -24,6 +25,7 @@ from tideover.agent.supervisor_messages import (
     LinesPrinted,
     RequestStop,
     StatusChanged,
+    TextConfirmed,
     ToSupervisor,
 )
 from tideover.connections.framing import ProtocolError, receive_frame
@@ -72,6 +74,10 @@ class Observer:
 
     async def handle_error_text(self, text: ErrorTextPrinted) -> None:
         """Called for each part of a rank's standard error."""
+
+    async def write_text(self) -> bool:
+        """Return whether the store has what this observer keeps of the ranks' text so far."""
+        return True
 
     async def handle_breakpoint(self, phase: history.PhaseStarted) -> None:
         """Called while the agent that started `phase` waits."""
@@ -328,6 +334,8 @@ class Cluster:
                 case ErrorTextPrinted():
                     for observer in self._observers:
                         await observer.handle_error_text(message)
+                case ConfirmText(message_count):
+                    self.start_task(self._confirm_text(node, message_count))
                 case AgentFailed():
                     self.request_stop(message.message)
                 case BreakpointReached():
@@ -335,6 +343,10 @@ class Cluster:
                         for observer in self._observers:
                             await observer.handle_breakpoint(phase)
                     node.send(Continue())
+
+    async def _confirm_text(self, node: Node, message_count: int) -> None:
+        results = [await observer.write_text() for observer in self._observers]
+        node.send(TextConfirmed(message_count, all(results)))
 
     def _publish(self, entry: history.AnyEntry) -> None:
         for observer in self._observers:

@@ -8,7 +8,7 @@ from tideover.protocol import history
 
 
 class LogObserver(Observer):
-    """The launcher is the job's only writer, so the loss of a node loses no line."""
+    """The launcher writes for all nodes, so the loss of a node loses no line."""
 
     def __init__(self, recorder: LogRecorder, printer: LinePrinter) -> None:
         self._printer = printer
@@ -24,6 +24,10 @@ class LogObserver(Observer):
         for lines in batch:
             self._printer.add_lines(lines)
             self._recorder.add_lines(lines)
+        await self._printer.wait_for_room()
+
+    async def write_text(self) -> bool:
+        return await self._recorder.wait_for_write()
 
     async def handle_error_text(self, text: ErrorTextPrinted) -> None:
         self._recorder.add_error_text(text)

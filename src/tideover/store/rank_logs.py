@@ -47,6 +47,11 @@ RERUN_MARKER_PREFIX = "the imported job starts again after record "
 _RECORD_OVERHEAD_BYTES = 32
 
 
+# A random id of one rank's text on one node, and the record's index in it. A launcher and its agent
+# may both write a record, which is read once.
+Serial = tuple[int, int]
+
+
 class _Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """`time` is in seconds since the Unix epoch, on the writer's clock."""
 
@@ -57,6 +62,7 @@ class OutputLines(_Record, frozen=True, tag=0):
     """Lines of standard output, with their ends. `first_index` counts the rank's earlier lines.
 
     In formats 1 and 2 it counts only those of `step`, and there is no generation. Now `step` is 0.
+    With `is_agent_copy`, an agent has written them for its launcher, which may not print them.
     """
 
     rank: int
@@ -64,6 +70,8 @@ class OutputLines(_Record, frozen=True, tag=0):
     first_index: int
     lines: list[bytes]
     generation: Epoch = NO_EPOCH
+    serial: Serial | None = None
+    is_agent_copy: bool = False
 
 
 class ErrorText(_Record, frozen=True, tag=1):
@@ -71,6 +79,7 @@ class ErrorText(_Record, frozen=True, tag=1):
 
     rank: int
     text: bytes
+    serial: Serial | None = None
 
 
 class Marker(_Record, frozen=True, tag=2):
@@ -111,7 +120,7 @@ class RankLogWriter:
         """Buffer `record`, on the disk if the store is far behind. Never waits for the store."""
         with self._records_lock:
             self._records.append(record)
-            self.buffered_bytes += _estimate_size(record)
+            self.buffered_bytes += estimate_size(record)
         if self.buffered_bytes >= min(BATCH_BYTES, MAX_BUFFERED_BYTES):
             self._end_batches()
 
@@ -152,7 +161,7 @@ class RankLogWriter:
             if dropped_bytes:
                 text = f"about {dropped_bytes} bytes are missing: no store or disk had room"
                 records.insert(0, Marker(records[0].time if records else time.time(), text))
-            offsets = itertools.accumulate(map(_estimate_size, records), initial=0)
+            offsets = itertools.accumulate(map(estimate_size, records), initial=0)
             for _, group in itertools.groupby(records, lambda _: next(offsets) // BATCH_BYTES):
                 batch = list(group)
                 data = add_checksum(msgspec.msgpack.encode(batch))
@@ -181,6 +190,24 @@ class RankLogWriter:
                     self._merger.add_written_batch(minute, name, data)
 
 
+class _IndexSet:
+    """A set of integers that takes little memory if they are added nearly in order."""
+
+    def __init__(self, start_index: int) -> None:
+        self._start_index = self._end_index = start_index
+        self._other_indices: set[int] = set()
+
+    def add_index(self, index: int) -> bool:
+        """Return whether `index` is new."""
+        if self._start_index <= index < self._end_index or index in self._other_indices:
+            return False
+        self._other_indices.add(index)
+        while self._end_index in self._other_indices:
+            self._other_indices.remove(self._end_index)
+            self._end_index += 1
+        return True
+
+
 class RankLogReader:
     """Merges the batches of all writers by time.
 
@@ -199,7 +226,9 @@ class RankLogReader:
         start_time: float = 0.0,
         *,
         is_following: bool = False,
+        skips_agent_copies: bool = False,
     ) -> None:
+        self._skips_agent_copies = skips_agent_copies
         self._is_following = is_following
         self._store = store
         self._prefix = _get_prefix(job_id)
@@ -213,6 +242,7 @@ class RankLogReader:
         self._heap: list[tuple[float, int, LogRecord]] = []
         self._errors: list[str] = []
         self._serials = itertools.count()
+        self._read_indices: dict[int, _IndexSet] = {}  # By the id of a `Serial`.
 
     def read_new_records(self, *, is_last: bool = False) -> Iterator[LogRecord]:
         """Yield the records that earlier calls have not. It can be called again after an error.
@@ -318,6 +348,8 @@ class RankLogReader:
         latest_time = 0.0
         for record in records:
             latest_time = max(latest_time, record.time)  # A clock that steps back reorders nothing.
+            if self._skips_agent_copies and getattr(record, "is_agent_copy", False):
+                continue
             is_selected = (
                 isinstance(record, Marker) or not self._ranks or record.rank in self._ranks
             )
@@ -326,7 +358,14 @@ class RankLogReader:
 
     def _pop_records(self, end_time: float) -> Iterator[LogRecord]:
         while self._heap and self._heap[0][0] < end_time:
-            yield heapq.heappop(self._heap)[2]
+            record = heapq.heappop(self._heap)[2]
+            if isinstance(record, Marker) or not record.serial or self._add_serial(*record.serial):
+                yield record
+
+    def _add_serial(self, text_id: int, index: int) -> bool:
+        if text_id not in self._read_indices:
+            self._read_indices[text_id] = _IndexSet(index)
+        return self._read_indices[text_id].add_index(index)
 
 
 def list_expired_directories(store: Store, job_id: str, end_time: float) -> list[str]:
@@ -352,7 +391,8 @@ def _decode_batch(data: bytes) -> list[LogRecord]:
     return records
 
 
-def _estimate_size(record: LogRecord) -> int:
+def estimate_size(record: LogRecord) -> int:
+    """Return about how many bytes `record` takes in a batch."""
     texts = record.lines if isinstance(record, OutputLines) else [record.text]
     return _RECORD_OVERHEAD_BYTES + len(texts) + sum(map(len, texts))
 

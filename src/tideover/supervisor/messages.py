@@ -173,6 +173,10 @@ class SupplyStdin(Message, frozen=True):
     is_truncated: bool
 
 
+class GrantTextCredit(Message, frozen=True):
+    """Answers one `TextCreditUsed`, once the destination of the ranks' text has room."""
+
+
 class EndRanks(Message, frozen=True):
     """Kill the ranks, and keep the file server. No request is answered from then on."""
 
@@ -292,6 +296,10 @@ class ErrorTextRead(Message, frozen=True):
     text: bytes
 
 
+class TextCreditUsed(Message, frozen=True):
+    """A credit's worth of text has been sent. Without any credit, the ranks' pipes are not read."""
+
+
 class CoresBound(Message, frozen=True):
     """The CPUs of the ranks that are bound now."""
 
@@ -337,6 +345,7 @@ ToSupervisor = (
     | SupplyBase
     | WritePieces
     | SupplyStdin
+    | GrantTextCredit
     | EndRanks
     | ConfirmBlocked
     | AddConnection
@@ -350,6 +359,7 @@ Event = (
     | BlockedConfirmed
     | LinesRead
     | ErrorTextRead
+    | TextCreditUsed
     | CoresBound
     | AtBoundary
     | Frozen

@@ -1,12 +1,13 @@
 """Reads the pipes of a rank that prints often in batches. See journal/file-calls-in-steps.md.
 
-Each read wakes the supervisor, the agent and the launcher on the ranks' cores.
+Each read wakes the supervisor, the agent and the launcher on the ranks' cores. Reads also use up
+credits, which the agent renews, so a rank that outruns the destination of its text blocks.
 """
 
 import math
 import select
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from tideover.supervisor.streams import RankStreams
@@ -18,6 +19,7 @@ MAX_IMMEDIATE_READ_COUNT = 100
 _MIN_PERIOD_SECONDS = 0.001
 # A full pipe blocks the rank for a period at most. So the period falls quickly and rises slowly.
 _PERIOD_DIVISOR, _PERIOD_FACTOR = 4, 1.02
+CREDIT_BYTES, CREDIT_COUNT = 1 << 20, 2
 _EVENTS = select.EPOLLIN | select.EPOLLONESHOT
 
 
@@ -33,8 +35,13 @@ class _Rank:
 class StreamPacer:
     """Call `read_available` when `fileno` is readable, and `update` from `due_time` on."""
 
-    def __init__(self, all_streams: Sequence[RankStreams]) -> None:
+    def __init__(
+        self, all_streams: Sequence[RankStreams], report_used_credit: Callable[[], None]
+    ) -> None:
         self.due_time = math.inf
+        self._report_used_credit = report_used_credit
+        self._credit_count, self._read_bytes = CREDIT_COUNT, 0
+        self._blocked_ranks: list[_Rank] = []  # They had text while no credit was left.
         self._epoll = select.epoll()
         self._ranks: dict[int, _Rank] = {}
         for rank in map(_Rank, all_streams):
@@ -47,8 +54,16 @@ class StreamPacer:
 
     def read_available(self) -> None:
         for descriptor, _ in self._epoll.poll(0):
-            if self._ranks[descriptor].due_time == math.inf:
+            if not self._credit_count:
+                self._blocked_ranks.append(self._ranks[descriptor])
+            elif self._ranks[descriptor].due_time == math.inf:
                 self._read_rank(self._ranks[descriptor])
+
+    def add_credit(self) -> None:
+        """Allow `CREDIT_BYTES` more. The ranks that have waited longest are read first."""
+        self._credit_count += 1
+        while self._blocked_ranks:
+            self._watch_rank(self._blocked_ranks.pop(0))
 
     def update(self) -> None:
         """Watch the pipes whose pause has ended."""
@@ -59,7 +74,10 @@ class StreamPacer:
             self.due_time = min(rank.due_time for rank in self._ranks.values())
 
     def _read_rank(self, rank: _Rank) -> None:
-        rank.streams.forward_text()
+        self._read_bytes += rank.streams.forward_text()
+        if self._read_bytes >= CREDIT_BYTES:
+            self._credit_count, self._read_bytes = self._credit_count - 1, 0
+            self._report_used_credit()
         now = time.monotonic()
         count = rank.immediate_count + (now - rank.read_time) / MAX_PERIOD_SECONDS
         rank.immediate_count, rank.read_time = max(min(count, MAX_IMMEDIATE_READ_COUNT) - 1, 0), now

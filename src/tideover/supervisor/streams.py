@@ -20,6 +20,8 @@ MAX_QUOTED_LINE_COUNT = 20
 MAX_QUOTED_BYTES = 3000
 # Linux limits the total of a user's pipes to 64 MiB.
 MAX_PIPE_BYTES = 512 << 10
+# What a line costs its receivers, besides its text.
+LINE_OVERHEAD_BYTES = 16
 
 
 class LinePosition(msgspec.Struct, frozen=True):
@@ -42,6 +44,12 @@ class LineSplitter:
 
     def add_text(self, text: bytes) -> list[bytes]:
         """Return the lines that `text` completes, each with its last byte: LF or CR."""
+        if b"\n" in text and b"\r" not in text:  # Nearly all text, and ten times as fast.
+            lines = text.splitlines(keepends=True)
+            lines[0] = bytes(self._text) + lines[0]
+            self._text = bytearray(b"" if text.endswith(b"\n") else lines.pop())
+            self.line_count += len(lines)
+            return lines
         lines, start, searched_end = [], 0, len(self._text)
         self._text += text
         while True:
@@ -104,12 +112,14 @@ class RankStreams:
         self._rank = rank
         self._send = send
 
-    def forward_text(self) -> None:
-        """Empty both pipes."""
-        self._send_lines(self.lines.add_text(self.stdout.read_available()))
+    def forward_text(self) -> int:
+        """Empty both pipes. Return the size of their text, with the overhead of its lines."""
+        output = self.stdout.read_available()
+        self._send_lines(lines := self.lines.add_text(output))
         if text := self.stderr.read_available():
             self._error_tail = (self._error_tail + text)[-MAX_QUOTED_BYTES:]
             self._send(messages.ErrorTextRead(self._rank, text))
+        return len(output) + len(text) + LINE_OVERHEAD_BYTES * len(lines)
 
     def list_last_error_lines(self) -> list[str]:
         """Return the last lines of standard error that are not blank."""

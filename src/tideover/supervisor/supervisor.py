@@ -71,6 +71,9 @@ class Supervisor:
         )
         self._shadow = GroupShadow(sandbox, self._trees, self._mpi, self._send)
         self._link_pause = LinkPause(self._trees, self._mpi, self._send)
+        self._pacer = StreamPacer(
+            self._trees.streams, lambda: self._send(messages.TextCreditUsed())
+        )
         self._reported_ranks: set[int] = set()
         self._change_count = 0
 
@@ -122,7 +125,7 @@ class Supervisor:
             self._trees.stdin.fileno(): self._trees.stdin.write_available,
             self._mpi.fileno(): self._mpi.handle_events,
         }
-        pacer = StreamPacer(self._trees.streams)
+        pacer = self._pacer
         handlers[pacer.fileno()] = pacer.read_available
         for descriptor in handlers:
             selector.register(descriptor, selectors.EVENT_READ)
@@ -186,6 +189,8 @@ class Supervisor:
                 self._send(self._cut.write_pieces(message, descriptors))
             case messages.SupplyStdin():
                 self._trees.stdin.supply(descriptors[0], is_truncated=message.is_truncated)
+            case messages.GrantTextCredit():
+                self._pacer.add_credit()
             case messages.ConfirmBlocked():
                 self._mpi.handle_events()
                 self._send(self._blocked_calls.examine_group(self._trees.find_rank))

@@ -1,8 +1,10 @@
 """The end of a channel that an event loop serves."""
 
 import asyncio
+import math
 import os
 import socket
+import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from typing import Any, Generic, TypeVar
@@ -12,6 +14,9 @@ import msgspec
 from tideover.support.channel import receive_message, send_message
 
 Incoming = TypeVar("Incoming")
+
+# A fast sender has the loop for this long. Then timers and other descriptors have a turn.
+MAX_TURN_SECONDS = 0.01
 
 
 class AsyncChannel(Generic[Incoming]):
@@ -38,7 +43,7 @@ class AsyncChannel(Generic[Incoming]):
         self._suspension_count = 0
         self.received_descriptors: deque[int] = deque()
         self._loop = asyncio.get_running_loop()
-        self._loop.add_reader(connection.fileno(), self.read_available)
+        self._loop.add_reader(connection.fileno(), self.read_available, MAX_TURN_SECONDS)
 
     def send(self, message: Any, descriptors: Sequence[int] = ()) -> None:
         """Send in order. The caller keeps its descriptors. A closed peer gets nothing."""
@@ -62,8 +67,9 @@ class AsyncChannel(Generic[Incoming]):
             self._loop.add_writer(self._connection.fileno(), self._send_queued)
             self._send_queued()
 
-    def read_available(self) -> None:
-        """Handle every message that has arrived."""
+    def read_available(self, timeout_seconds: float = math.inf) -> None:
+        """Handle every message that has arrived, but start none after `timeout_seconds`."""
+        deadline = time.monotonic() + timeout_seconds
         while not self._is_closed:
             try:
                 message, descriptors = receive_message(self._connection, self._decoder)
@@ -75,6 +81,8 @@ class AsyncChannel(Generic[Incoming]):
             else:
                 self.received_descriptors += descriptors
                 self._handle(message)
+                if time.monotonic() > deadline:
+                    return
 
     def close(self) -> None:
         """Close, and drop what is queued."""

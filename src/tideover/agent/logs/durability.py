@@ -20,12 +20,12 @@ MAX_WRITE_SECONDS = 5.0  # In a large job, whose coordinator would need longer f
 
 
 class LineDurability:
-    """`logs` is None if a launcher writes the lines, which the loss of a node then leaves."""
+    """Under a launcher, `logs` has only the text whose write the launcher has not confirmed."""
 
     def __init__(
         self,
         context: NodeContext,
-        logs: LogRecorder | None,
+        logs: LogRecorder,
         get_leader: Callable[[], Leader | None],
     ) -> None:
         self._context = context
@@ -36,7 +36,7 @@ class LineDurability:
 
     async def save_lines(self, is_switch: bool) -> None:
         """Return when no commit can precede the lines so far. A switch asks no store."""
-        if (logs := self._logs) is None:
+        if (logs := self._logs).is_empty:
             return
         parameters = self._context.settings.parameters
         if is_switch:  # A large backlog must not cost the takeover.
@@ -60,7 +60,7 @@ class LineDurability:
         `logs` shows a batch once, whoever wrote it.
         """
         await asyncio.sleep(delay_seconds)
-        if (logs := self._logs) is None or self._is_leading():
+        if (logs := self._logs).is_empty or self._is_leading():
             return True
         async with self._lock:
             leader, names = self._get_leader(), logs.list_unwritten_batches()
@@ -83,7 +83,7 @@ class LineDurability:
 
     async def write_lines(self, record: Record) -> None:
         """Return when the coordinator may append `record`."""
-        if self._logs and record.kind in ("commit", "output", "finish"):
+        if not self._logs.is_empty and record.kind in ("commit", "output", "finish"):
             await self._context.call_store(self._logs.write_before_commit)
 
     def _is_leading(self) -> bool:

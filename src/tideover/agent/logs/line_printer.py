@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import math
+from collections import deque
 from collections.abc import Callable, Collection
 
 from tideover.agent.logs.lines import LineFilter
@@ -16,6 +17,7 @@ from tideover.store.rank_logs import (
     Marker,
     OutputLines,
     RankLogReader,
+    estimate_size,
     find_recent_start_time,
 )
 from tideover.support.tasks import run_in_thread
@@ -23,6 +25,8 @@ from tideover.support.tasks import run_in_thread
 # Beyond the recorded running time: the cut before a record, and the minutes that short runs add.
 EXTRA_MINUTE_COUNT = 30
 RECALL_TIMEOUT_SECONDS = 60.0
+MAX_WAITING_BYTES = 4 << 20
+ROOM_POLL_SECONDS = 0.02
 
 
 def recall_lines(
@@ -39,7 +43,8 @@ def recall_lines(
         seconds = tail.observed_seconds - (commit.observed_seconds if commit else 0) if tail else 0
         minute_count = math.ceil(seconds / 60) + EXTRA_MINUTE_COUNT
         start_time = find_recent_start_time(store, job_id, minute_count)
-        for record in RankLogReader(store, job_id, ranks, start_time).read_new_records():
+        reader = RankLogReader(store, job_id, ranks, start_time, skips_agent_copies=True)
+        for record in reader.read_new_records():
             if isinstance(record, OutputLines):
                 if (record.generation, record.time) < (first.generation, first.time):
                     line_filter.filter(record)
@@ -51,6 +56,8 @@ def recall_lines(
 
 class LinePrinter:
     """Holds back the first lines of each `rank_count` ranks while it reads their stored logs.
+
+    It also does after a rollback, while its filter collects the undone lines in many short turns.
 
     Args:
         is_terminal: An unfinished line gets a line end, since the next message would overwrite it.
@@ -71,34 +78,59 @@ class LinePrinter:
         self._recall = functools.partial(recall_lines, store, job_id)
         self._rank_count = rank_count
         self._filters: dict[int, LineFilter] = {}
-        self._waiting_records: dict[int, list[OutputLines]] = {}
-        self._tasks: list[asyncio.Task[None]] = []
+        self._waiting_records: dict[int, deque[OutputLines]] = {}
+        self._waiting_bytes = 0
+        self._tasks: dict[int, asyncio.Task[None]] = {}
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether more than `MAX_WAITING_BYTES` are held back."""
+        return self._waiting_bytes > MAX_WAITING_BYTES
 
     def add_lines(self, lines: LinesPrinted) -> None:
         """Print those that are no repeats. Call this before the lines are recorded."""
         record, key = lines.create_record(), lines.rank // self._rank_count
-        if key in self._filters:
-            self._print_record(key, record)
-        elif key in self._waiting_records:
-            self._waiting_records[key].append(record)
-        else:
-            self._waiting_records[key] = [record]
-            self._tasks.append(asyncio.create_task(self._start_filter(key, record)))
+        if key not in self._waiting_records:
+            if key in self._filters and not self._filters[key].undo_some_lines(record):
+                self._print_record(key, record)
+                return
+            self._waiting_records[key] = deque()
+            self._tasks[key] = asyncio.create_task(self._print_waiting_records(key))
+        self._waiting_records[key].append(record)
+        self._waiting_bytes += estimate_size(record)
+
+    async def wait_for_room(self) -> None:
+        """Return once the printer is not behind, after at least one turn of the loop."""
+        await asyncio.sleep(0)
+        while self.is_behind:
+            await asyncio.sleep(ROOM_POLL_SECONDS)
 
     async def flush(self) -> None:
         """Return when no line is held back. A cancellation prints them too."""
-        await asyncio.gather(*self._tasks)
+        await asyncio.gather(*self._tasks.values())
 
-    async def _start_filter(self, key: int, first: OutputLines) -> None:
-        ranks, line_filter = range(key * self._rank_count, (key + 1) * self._rank_count), None
+    async def _print_waiting_records(self, key: int) -> None:
+        records = self._waiting_records[key]
         try:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(RECALL_TIMEOUT_SECONDS):
-                    line_filter = await run_in_thread(self._recall, ranks, first)
+            if key not in self._filters:
+                ranks = range(key * self._rank_count, (key + 1) * self._rank_count)
+                self._filters[key] = LineFilter()
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(RECALL_TIMEOUT_SECONDS):
+                        self._filters[key] = await run_in_thread(self._recall, ranks, records[0])
+            while records:
+                if not self._filters[key].undo_some_lines(records[0]):
+                    self._print_waiting_record(key)
+                await asyncio.sleep(0)
         finally:
-            self._filters[key] = line_filter or LineFilter()
-            for record in self._waiting_records.pop(key):
-                self._print_record(key, record)
+            while records:
+                self._print_waiting_record(key)
+            del self._waiting_records[key]
+
+    def _print_waiting_record(self, key: int) -> None:
+        record = self._waiting_records[key].popleft()
+        self._waiting_bytes -= estimate_size(record)
+        self._print_record(key, record)
 
     def _print_record(self, key: int, record: OutputLines) -> None:
         if lines := self._filters[key].filter(record):

@@ -14,6 +14,8 @@ from tideover.store.rank_logs import OutputLines
 MAX_PENDING_SEGMENTS = 4096
 # The hashes of about 30 million lines.
 MAX_DATABASE_BYTES = 256 << 20
+# A call of `undo_some_lines` handles this many records.
+UNDONE_SEGMENT_COUNT = 4
 _HASH_BYTES = 8
 _SEGMENT_OVERHEAD_BYTES = 96
 
@@ -46,8 +48,8 @@ class LineFilter:
         start = (generation, record.step, record.first_index)
         end = self._end_positions.get(rank, start)
         if start < end or generation != end[0]:
-            self._insert_pending_segments()
-            self._undo_older_lines(record, generation)
+            while self.undo_some_lines(record):
+                pass
             if record.generation == NO_EPOCH:
                 lines = self._select_unversioned_lines(record)
             else:
@@ -66,6 +68,30 @@ class LineFilter:
             return lines
         return [line for line in lines if not _remove_one(undone, hash(line))]
 
+    def undo_some_lines(self, record: OutputLines) -> bool:
+        """Do a bounded part of the work that `filter(record)` has after a rollback.
+
+        A later generation has restarted at or before the record's first line. Return whether any
+        work was left.
+        """
+        index, generation = record.first_index, struct.pack(">3q", *record.generation)
+        start = (generation, record.step, index)
+        end = self._end_positions.get(record.rank, start)
+        if start >= end and generation == end[0]:
+            return False
+        self._insert_pending_segments()
+        condition = f"end_index > ? AND generation < ? LIMIT {UNDONE_SEGMENT_COUNT}"
+        rows = self._select_segments(record, condition, index, generation)
+        for row, first_index, data in rows:
+            kept_bytes = _HASH_BYTES * max(0, index - first_index)
+            self._undone_hashes[record.rank].update(array("q", data[kept_bytes:]))
+            if kept_bytes:
+                statement = "UPDATE segments SET end_index = ?, hashes = ? WHERE rowid = ?"
+                self._database.execute(statement, (index, data[:kept_bytes], row))
+            else:
+                self._database.execute("DELETE FROM segments WHERE rowid = ?", (row,))
+        return bool(rows)
+
     def iterate_gaps(self) -> Iterator[tuple[int, int]]:
         """Yield (rank, line count) wherever lines between two records have not arrived."""
         self._insert_pending_segments()
@@ -81,18 +107,6 @@ class LineFilter:
         query = "SELECT rowid, first_index, hashes FROM segments WHERE rank = ? AND step = ? AND "
         arguments = (record.rank, record.step, *values)
         return self._database.execute(query + condition, arguments).fetchall()
-
-    def _undo_older_lines(self, record: OutputLines, generation: bytes) -> None:
-        """A later generation has restarted at or before the record's first line."""
-        index, condition = record.first_index, "end_index > ? AND generation < ?"
-        for row, first_index, data in self._select_segments(record, condition, index, generation):
-            kept_bytes = _HASH_BYTES * max(0, index - first_index)
-            self._undone_hashes[record.rank].update(array("q", data[kept_bytes:]))
-            if kept_bytes:
-                statement = "UPDATE segments SET end_index = ?, hashes = ? WHERE rowid = ?"
-                self._database.execute(statement, (index, data[:kept_bytes], row))
-            else:
-                self._database.execute("DELETE FROM segments WHERE rowid = ?", (row,))
 
     def _count_current_lines(self, record: OutputLines, generation: bytes) -> int:
         """A late record's other lines are undone, and a later generation prints its own."""

@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import time
 
+from msgspec.structs import replace
+
 from tideover.agent.logs.descriptions import describe_entry
 from tideover.agent.supervisor_messages import ErrorTextPrinted, LinesPrinted
 from tideover.errors import StoreError
@@ -35,13 +37,18 @@ class LogRecorder:
         self._has_rank_zero_text = self._is_store_failing = False
         self._waiters: list[asyncio.Future[bool]] = []
 
-    def add_lines(self, lines: LinesPrinted) -> None:
+    @property
+    def is_empty(self) -> bool:
+        """Whether the store has all records so far."""
+        return self._writer.is_empty
+
+    def add_lines(self, lines: LinesPrinted, *, is_agent_copy: bool = False) -> None:
         """Record a rank's standard output, repeats included."""
-        self._add(lines.create_record())
+        self._add(replace(lines.create_record(), is_agent_copy=is_agent_copy))
 
     def add_error_text(self, text: ErrorTextPrinted) -> None:
         """Record a rank's standard error."""
-        self._add(ErrorText(time.time(), text.rank, text.text))
+        self._add(ErrorText(time.time(), text.rank, text.text, text.serial))
 
     def handle_entry(self, entry: history.AnyEntry) -> None:
         """Mark a rollback, a provisioning failure or the end of the job."""

@@ -14,6 +14,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 import msgspec
+from msgspec.structs import replace
 
 from tideover.agent import supervisor_messages as messages
 from tideover.agent.context import NodeContext
@@ -22,6 +23,7 @@ from tideover.agent.logs.line_printer import LinePrinter
 from tideover.agent.logs.line_writer import LineWriter, describe_output_error, write_all
 from tideover.agent.logs.log_recorder import LogRecorder
 from tideover.agent.logs.send_queue import SendQueue
+from tideover.agent.logs.unconfirmed_text import UnconfirmedText
 from tideover.connections.framing import encode_frame, receive_frame_blocking
 from tideover.errors import StoreError
 from tideover.protocol.history import (
@@ -44,6 +46,8 @@ EVENT_FLUSH_SECONDS = 1.0
 MAX_WRITERS_PER_FLUSH = 16
 MAX_LINE_BATCH_BYTES = 1 << 20
 LINES_OVERHEAD_BYTES = 64
+# While the launcher is behind by more, the ranks' pipes are not read and no status is sent.
+MAX_LAUNCHER_BACKLOG_BYTES = 4 << 20
 
 _decoder: msgspec.msgpack.Decoder[messages.FromSupervisor] = msgspec.msgpack.Decoder(
     messages.FromSupervisor
@@ -54,10 +58,17 @@ class Reporter(Protocol):
     """The destination of everything that an agent tells the user.
 
     Attributes:
-        logs: The writer of the ranks' logs, unless that is the launcher.
+        logs: The writer of the ranks' logs. Under a launcher, it has only what that leaves undone.
     """
 
-    logs: LogRecorder | None
+    logs: LogRecorder
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether the ranks must not print more for now."""
+
+    async def record_unwritten_text(self, timeout_seconds: float) -> None:
+        """Add to `logs` the text so far that no launcher writes within `timeout_seconds`."""
 
     def record(self, entry: AnyEntry) -> None:
         """Add an entry to the event log."""
@@ -91,16 +102,29 @@ class SupervisedReporter:
     """Reports to the launcher, and passes its requests to `handle_request`."""
 
     def __init__(
-        self, connection: socket.socket, handle_request: Callable[[messages.FromSupervisor], None]
+        self,
+        connection: socket.socket,
+        handle_request: Callable[[messages.FromSupervisor], None],
+        store: Store,
+        job: JobDescription,
     ) -> None:
         connection.setblocking(True)
         self._connection = connection
         self._queue = SendQueue(connection, self._kill_node)
         self._handle_request = handle_request
-        self.logs: LogRecorder | None = None
+        self.logs = LogRecorder(store, job.job_id, job.group_count)
+        self._text = UnconfirmedText(self.logs, self._queue.send)
         self._breakpoints: tuple[Phase, ...] = ()
         self._lines: list[messages.LinesPrinted] = []
         self._line_bytes = 0
+
+    @property
+    def is_behind(self) -> bool:
+        return max(self._text.byte_count, self._queue.queued_bytes) > MAX_LAUNCHER_BACKLOG_BYTES
+
+    async def record_unwritten_text(self, timeout_seconds: float) -> None:
+        self.flush_lines()
+        await self._text.settle_messages(timeout_seconds)
 
     def record(self, entry: AnyEntry) -> None:
         self._send(messages.EntryRecorded(entry))
@@ -116,7 +140,7 @@ class SupervisedReporter:
     def print_lines(self, lines: messages.LinesPrinted) -> None:
         if not self._lines:
             asyncio.get_running_loop().call_soon(self.flush_lines)
-        self._lines.append(lines)
+        self._lines.append(replace(lines, serial=self._text.create_serial(lines.rank)))
         self._line_bytes += sum(map(len, lines.lines)) + len(lines.lines) + LINES_OVERHEAD_BYTES
         if self._line_bytes >= MAX_LINE_BATCH_BYTES:
             self.flush_lines()
@@ -124,21 +148,24 @@ class SupervisedReporter:
     def flush_lines(self) -> None:
         if self._lines:
             batch, self._lines, self._line_bytes = messages.LinesBatch(self._lines), [], 0
-            self._send(batch)
+            self._text.send_text(batch)
 
     async def wait_for_lines(self) -> None:
         self.flush_lines()
         await self._queue.wait_until_sent()
 
     def print_error_text(self, text: messages.ErrorTextPrinted) -> None:
-        self._send(text)
+        self.flush_lines()
+        self._text.send_text(replace(text, serial=self._text.create_serial(text.rank)))
 
     def report_status(self, status: JobStatus) -> None:
-        self._send(messages.StatusChanged(status))
+        if self._breakpoints or self._queue.queued_bytes <= MAX_LAUNCHER_BACKLOG_BYTES:
+            self._send(messages.StatusChanged(status))
 
     async def run(self) -> None:
         asyncio.get_running_loop().add_reader(self._connection.fileno(), self._receive_available)
         self._connection.setblocking(True)  # uvloop makes a polled descriptor non-blocking.
+        await self.logs.run()
 
     async def save_events(self, context: NodeContext) -> None:
         await self._queue.wait_until_sent()
@@ -146,6 +173,7 @@ class SupervisedReporter:
     async def flush(self) -> None:
         self._queue.stop_queuing()
         self.flush_lines()
+        await self.logs.flush()
 
     def _receive_available(self) -> None:
         # A breakpoint may have consumed the message that made the socket readable.
@@ -162,6 +190,8 @@ class SupervisedReporter:
             raise
         if isinstance(message, messages.SetBreakpoints):
             self._breakpoints = message.phases
+        elif isinstance(message, messages.TextConfirmed):
+            self._text.handle_confirmation(message)
         else:
             self._handle_request(message)
         return message
@@ -181,8 +211,7 @@ class StandaloneReporter:
     def __init__(self, store: Store, node_id: str, job: JobDescription) -> None:
         self._writer = EventLogWriter(store, node_id, job.job_id)
         self._ticks_per_flush = math.ceil(job.group_count / MAX_WRITERS_PER_FLUSH)
-        self._logs = LogRecorder(store, job.job_id, job.group_count)
-        self.logs: LogRecorder | None = self._logs
+        self.logs = LogRecorder(store, job.job_id, job.group_count)
         self._output = LineWriter(
             functools.partial(write_all, sys.stdout.fileno()),
             lambda error: self._show_message(describe_output_error(error)),
@@ -192,11 +221,18 @@ class StandaloneReporter:
         )
         self._messages = LineWriter(functools.partial(write_all, sys.stderr.fileno()))
 
+    @property
+    def is_behind(self) -> bool:
+        return self._printer.is_behind
+
+    async def record_unwritten_text(self, timeout_seconds: float) -> None:
+        pass
+
     def record(self, entry: AnyEntry) -> None:
         self._writer.add(entry)
         if isinstance(entry, CoordinatorStarted | NoticeReceived):
             self._ticks_per_flush = 1
-        self._logs.handle_entry(entry)
+        self.logs.handle_entry(entry)
         if description := describe_entry(entry):
             self._show_message(description)
 
@@ -208,13 +244,13 @@ class StandaloneReporter:
 
     def print_lines(self, lines: messages.LinesPrinted) -> None:
         self._printer.add_lines(lines)
-        self._logs.add_lines(lines)
+        self.logs.add_lines(lines)
 
     async def wait_for_lines(self) -> None:
         pass
 
     def print_error_text(self, text: messages.ErrorTextPrinted) -> None:
-        self._logs.add_error_text(text)
+        self.logs.add_error_text(text)
         self._messages.add(text.text)
 
     def report_status(self, status: JobStatus) -> None:
@@ -222,7 +258,7 @@ class StandaloneReporter:
 
     async def run(self) -> None:
         await asyncio.gather(
-            self._flush_events_periodically(), self._merge_events_periodically(), self._logs.run()
+            self._flush_events_periodically(), self._merge_events_periodically(), self.logs.run()
         )
 
     async def save_events(self, context: NodeContext) -> None:
@@ -230,7 +266,7 @@ class StandaloneReporter:
 
     async def flush(self) -> None:
         try:
-            await asyncio.gather(self._flush_events(), self._logs.flush(), self._printer.flush())
+            await asyncio.gather(self._flush_events(), self.logs.flush(), self._printer.flush())
         finally:
             self._output.close()
             self._messages.close()

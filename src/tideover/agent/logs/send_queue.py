@@ -5,9 +5,6 @@ import socket
 from collections import deque
 from collections.abc import Callable
 
-# Beyond this, `send` waits for the peer.
-MAX_QUEUED_BYTES = 16 << 20
-
 
 class SendQueue:
     """`connection` is blocking. `handle_end` is called if its peer has closed."""
@@ -20,10 +17,15 @@ class SendQueue:
         self._is_blocking = False
         self._waiters: deque[tuple[int, asyncio.Future[None]]] = deque()
 
+    @property
+    def queued_bytes(self) -> int:
+        """What the socket has not taken yet. The caller bounds it."""
+        return len(self._queue)
+
     def send(self, data: bytes) -> None:
         """Send `data` after all earlier data, at once if the socket has room."""
         self._queue += data
-        self._send_queued(0 if self._is_blocking else MAX_QUEUED_BYTES)
+        self._send_queued(0 if self._is_blocking else socket.MSG_DONTWAIT)
 
     async def wait_until_sent(self) -> None:
         """Return when the data so far would outlast this process."""
@@ -41,14 +43,10 @@ class SendQueue:
         self._is_blocking = True
         self.flush()
 
-    def _send_queued(self, max_queued_bytes: int = MAX_QUEUED_BYTES) -> None:
+    def _send_queued(self, flags: int = socket.MSG_DONTWAIT) -> None:
         while self._queue:
-            excess_bytes = len(self._queue) - max_queued_bytes
             try:
-                if excess_bytes > 0:
-                    byte_count = self._connection.send(self._queue[:excess_bytes])
-                else:
-                    byte_count = self._connection.send(self._queue, socket.MSG_DONTWAIT)
+                byte_count = self._connection.send(self._queue, flags)
             except BlockingIOError:
                 break
             except ConnectionError:

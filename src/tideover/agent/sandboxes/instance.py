@@ -35,10 +35,12 @@ from tideover.protocol.messages import Failure, Plan, Progress
 from tideover.protocol.steps import Stage, get_stage, get_step
 from tideover.store.checkpoints import compute_bundle_digest
 from tideover.supervisor import messages
+from tideover.supervisor.stream_pacing import CREDIT_COUNT
 from tideover.support.exits import describe_exit
 from tideover.support.tasks import run_in_thread
 
 MAX_REPORTED_CALLS = 4
+CREDIT_POLL_SECONDS = 0.02
 
 
 class SandboxInstance:
@@ -85,6 +87,7 @@ class SandboxInstance:
         self._block_count, self._sampled_word, self._active_at = 0, 0, time.monotonic()
         self._load_task: asyncio.Task[None] | None = None
         self._pull: PartialFetch | None = None
+        self._withheld_credit_count = 0
         self._start_sandbox()
         asyncio.get_running_loop().call_soon(self._submit, events.InstanceReady(self.instance_id))
 
@@ -214,7 +217,8 @@ class SandboxInstance:
             step_count=limit.get_step_count(),
             lag_seconds=self.shadowing.lag_seconds,
             call_count=limit.count_calls(),
-            is_waiting_for_store=self.files.get_wait_cause() == "store",
+            is_waiting_for_store=self.files.get_wait_cause() == "store"
+            or self._withheld_credit_count >= CREDIT_COUNT,
             has_lock_wait=any(rank in lock_calls for rank in blocked),
             idle_switch_count=answer.idle_switch_count if is_idle else None,
         )
@@ -350,6 +354,8 @@ class SandboxInstance:
         match event:
             case messages.BlockedConfirmed():
                 self._confirmation.end_request(event)
+            case messages.TextCreditUsed():
+                self._context.tasks.start(self._grant_text_credit(self._incarnation))
             case _ if self.shadowing.is_shadow:
                 self.shadowing.handle_event(event)
             case messages.LinesRead():
@@ -380,6 +386,14 @@ class SandboxInstance:
                 self.cuts.handle_frozen(event)
             case messages.Failed():
                 self._fail(Failure(event.kind, event.message))
+
+    async def _grant_text_credit(self, incarnation: Incarnation | None) -> None:
+        self._withheld_credit_count += 1
+        while incarnation is self._incarnation and self._context.is_text_behind():
+            await asyncio.sleep(CREDIT_POLL_SECONDS)
+        self._withheld_credit_count -= 1
+        if incarnation is self._incarnation:
+            self._send(messages.GrantTextCredit())
 
     def _handle_exit(self, incarnation: Incarnation) -> None:
         if incarnation is self._incarnation:
