@@ -20,7 +20,7 @@ from tideover.mpi.data_plane.constants import (
 )
 from tideover.mpi.data_plane.state import Communicator, Datatype, Plane, Request, Requests
 from tideover.native.functions import clear_bytes, copy_bytes, native
-from tideover.native.heap import allocate, free, get_heap
+from tideover.native.heap import allocate, allocate_permanently, free, get_heap
 from tideover.native.structures import get_size
 from tideover.transport.engine.operations import pop_operation, release_operation, remove_operation
 from tideover.transport.engine.schedules import (
@@ -60,7 +60,7 @@ def _add_request(plane: Plane) -> Request:
         copy_bytes(table, plane.requests, 8 * count)
         free(plane.requests)
         plane.requests = table
-    request = plane.requests[count] = Request(allocate(_REQUEST_SIZE))
+    request = plane.requests[count] = Request(allocate_permanently(_REQUEST_SIZE))
     request.handle, plane.request_count = FIRST_REQUEST + count, count + 1
     return request
 

@@ -1,7 +1,7 @@
 """Creates, queues, completes and releases operations."""
 
 from tideover.native.functions import copy_bytes, native
-from tideover.native.heap import allocate, allocate_zeros, free
+from tideover.native.heap import allocate, allocate_permanently, free
 from tideover.native.structures import get_size
 from tideover.transport.engine.state import (
     ERROR_EVENT,
@@ -90,7 +90,7 @@ def _add_operation(engine: Engine) -> Operation:
         copy_bytes(table, engine.operations, 8 * count)
         free(engine.operations)
         engine.operations = table
-    operation = engine.operations[count] = Operation(allocate_zeros(_OPERATION_SIZE))
+    operation = engine.operations[count] = Operation(allocate_permanently(_OPERATION_SIZE))
     engine.operation_count = count + 1
     return operation
 
@@ -125,7 +125,7 @@ def complete_operation(engine: Engine, operation: Operation) -> None:
 def get_peer(engine: Engine, rank: int) -> Peer:
     peer = engine.peers[rank]
     if not peer:
-        peer = engine.peers[rank] = Peer(allocate_zeros(_PEER_SIZE))
+        peer = engine.peers[rank] = Peer(allocate_permanently(_PEER_SIZE))
         peer.rank, peer.next = rank, engine.first_peer
         engine.first_peer = peer
     return peer

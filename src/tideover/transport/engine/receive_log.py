@@ -7,17 +7,17 @@ that many bytes of the peer's stream follow.
 
 # mypy: disable-error-code="empty-body"
 
-from mmap import MADV_REMOVE, PAGESIZE
+from mmap import PAGESIZE
 from socket import MSG_DONTWAIT, MSG_NOSIGNAL, SHUT_WR
 
 from tideover.native import libc
 from tideover.native.functions import allocate_on_stack, copy_bytes, external, native
-from tideover.native.heap import allocate, free
+from tideover.native.heap import allocate, free, release_pages
 from tideover.native.structures import Int32, Int64Array
 from tideover.transport.engine.state import Engine, LogBlock, ReceiveLog
 
 WORD_SIZE = 8
-BLOCK_SIZE = (1 << 18) - 64  # With its headers, it fills a block of the heap.
+BLOCK_SIZE = 1 << 18
 RANK_SHIFT, SIZE_SHIFT = 1, 25
 RANK_MASK = (1 << SIZE_SHIFT - RANK_SHIFT) - 1
 SEND_FLAGS = int(MSG_DONTWAIT | MSG_NOSIGNAL)
@@ -83,7 +83,7 @@ def free_log(engine: Engine, log: ReceiveLog) -> None:
         libc.close(log.descriptor)
     block, log.write_block.next = log.write_block.next, LogBlock(0)
     while block:
-        libc.madvise(block + PAGESIZE & -PAGESIZE, BLOCK_SIZE & -PAGESIZE, MADV_REMOVE)
+        release_pages(block + WORD_SIZE, block + BLOCK_SIZE)
         next_block = block.next
         free(block)
         block = next_block

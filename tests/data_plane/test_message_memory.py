@@ -1,4 +1,4 @@
-"""Open bugs: unreceived messages take more memory than they need, and have no bound."""
+"""The memory that unreceived messages take, in a rank and in a checkpoint."""
 
 import tracemalloc
 
@@ -79,12 +79,10 @@ def test_receiver_does_not_buffer_all_that_a_sender_has_started(tmp_path):
     assert growth_mebibytes < 300
 
 
-@pytest.mark.xfail(strict=True, reason="RANK-106: a message of half the limit aborts its rank")
 def test_buffered_message_of_half_the_limit_is_delivered(tmp_path, small_message_limit):
     assert run_ranks([compile_source(tmp_path, BUFFERED_MESSAGE), 64 * MIB], 2) == ["sent\n"] * 2
 
 
-@pytest.mark.xfail(strict=True, reason="LIMIT-102: a rank aborts far below the limit of messages")
 @pytest.mark.parametrize(
     ("round_mebibytes", "sizes"),
     [(80, [MIB]), (32, [(1 << exponent) - 64 for exponent in range(18, 24)])],
