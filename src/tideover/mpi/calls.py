@@ -4,8 +4,8 @@ Both sides see only MPICH's C interface: its handles as signed 32-bit values, it
 classes and `MPI_Status`. The client converts those of other bindings.
 """
 
-from collections.abc import Sequence
-from typing import Protocol
+from collections.abc import Hashable, Sequence
+from typing import NamedTuple, Protocol
 
 from msgspec import Struct
 
@@ -21,6 +21,7 @@ class CommunicatorDescriptor(Struct, frozen=True):
         sources: The neighbours of a topology as ranks or MPI_PROC_NULL, or None without one.
         receive_order: The indices of `sources`, in the order in which a repeated one sends.
         remote_members: The other group of an intercommunicator.
+        axes: The length and the periodicity of each dimension of a Cartesian topology.
     """
 
     context: int
@@ -29,6 +30,7 @@ class CommunicatorDescriptor(Struct, frozen=True):
     destinations: tuple[int, ...] = ()
     receive_order: tuple[int, ...] = ()
     remote_members: tuple[int, ...] = ()
+    axes: tuple[tuple[int, bool], ...] = ()
 
 
 class DatatypeDescriptor(Struct, frozen=True):
@@ -55,6 +57,27 @@ class OperationDescriptor(Struct, frozen=True):
     adapter: int
     function: int
     is_commutative: bool
+
+
+class PooledState(NamedTuple):
+    """The fields of `data_plane.state.ObjectState`."""
+
+    value: int
+    null_handle: int
+
+
+class Input(NamedTuple):
+    """An argument that is part of the key of a routine's memos.
+
+    Attributes:
+        length_index: The argument with the number of items that it points to, or `NO_ARGUMENT`.
+        size: The bytes of an item, `STRING_PART`, or `SCALAR_PART` for the argument itself.
+    """
+
+    argument_index: int
+    length_index: int
+    size: int
+    fortran_size: int
 
 
 class Memory(Protocol):
@@ -91,11 +114,14 @@ class Call(Protocol):
     def write_output(self, index: int, data: bytes) -> None:
         """Write to the address `arguments[index]`. `Cached` repeats these writes."""
 
-    def invalidate(self, handle: int) -> None:
-        """Forget the descriptor of `handle`, and the cached queries whose first input it is.
+    def invalidate(self, dependency: Hashable) -> None:
+        """Forget the memos with `dependency`, and for a handle its descriptor and its state.
 
-        0 selects the queries without inputs. A pending request keeps the descriptors that it uses.
+        A pending request keeps the descriptors that it uses.
         """
+
+    def update_state(self, handle: int) -> None:
+        """Tell the engine that a handler has created, committed or freed an object of the pool."""
 
     def create_request(self, byte_count: int = 0) -> int:
         """Return the handle of a new request that is complete. Its status has `byte_count`."""
@@ -118,18 +144,27 @@ class Scratch(Struct, frozen=True):
 
 
 class Cached(Struct):
-    """MPI_SUCCESS, which the engine repeats for equal first `input_count` (0 to 3) arguments."""
+    """MPI_SUCCESS, whose outputs the engine repeats for equal inputs.
 
-    input_count: int
+    That holds until one of `dependencies` is invalidated, and only while none of their pooled
+    objects is freed. The exception is `reused_handle`, which must be freed, and is created again.
+    """
+
+    dependencies: set[Hashable]
+    reused_handle: int = 0
 
 
 class Invoke(Struct):
-    """Run a routine of the engine, and then the next stage. Its error calls no error handler."""
+    """Run a routine of the engine, and then the next stage. Its error calls no error handler.
+
+    With `is_final` there is no next stage, and the call has the routine's result.
+    """
 
     name: str
     arguments: tuple[int | Scratch, ...]
     scratch: bytes = b""
     state: bytes = b""
+    is_final: bool = False
 
 
 class Callback(Struct):
@@ -164,9 +199,18 @@ class ControlPlane(Protocol):
     ) -> Outcome:
         """Apply the error handler after a native routine's error. `communicator` may be invalid."""
 
+    def list_inputs(self, name: str) -> Sequence[Input] | None:
+        """Return None unless the routine can have the outcome `Cached`."""
+
     def describe_communicator(self, handle: int) -> CommunicatorDescriptor | None: ...
     def describe_datatype(self, handle: int) -> DatatypeDescriptor | None: ...
     def describe_operation(self, handle: int) -> OperationDescriptor | None: ...
+    def describe_group(self, handle: int) -> tuple[int, ...] | None: ...
+    def describe_state(self, handle: int) -> PooledState | None: ...
+
+    def set_state(self, handle: int, value: int) -> None:
+        """Follow the engine, which has created, committed or freed an object of the pool."""
+
     def allows_all_threads(self) -> bool: ...
     def save(self) -> bytes: ...
     def restore(self, data: bytes) -> None: ...

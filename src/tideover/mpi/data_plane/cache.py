@@ -7,6 +7,7 @@ caller tests that field before it uses any result.
 from tideover.mpi.data_plane.client import Call
 from tideover.mpi.data_plane.constants import (
     CACHE_REQUEST,
+    COMMITTED_STATE,
     COMMUNICATOR_ERROR,
     COMMUNICATOR_KEY,
     DATATYPE_ERROR,
@@ -23,19 +24,19 @@ from tideover.mpi.data_plane.state import (
     BUCKET_COUNT,
     Communicator,
     Datatype,
+    ObjectState,
     Plane,
     Reduction,
     Route,
 )
-from tideover.native.functions import copy_bytes, native
-from tideover.native.structures import Int64Array
+from tideover.native.functions import native
 from tideover.transport.engine.state import Plan
 
 
 @native
 def compute_bucket(kind: int, first: int, second: int, third: int, fourth: int) -> int:
     """Only low bits are used, so an overflow in native code does not change the result."""
-    addresses = (kind >> 6) + 67 * (first >> 14)
+    addresses = 67 * (first >> 14)
     total = 1021 * kind + first + 131 * second + 521 * third + 2053 * fourth + addresses
     return total & (BUCKET_COUNT - 1)
 
@@ -53,7 +54,7 @@ def find_value(plane: Plane, kind: int, first: int, second: int, third: int, fou
 
 
 @native
-def _fetch_value(plane: Plane, kind: int, first: int, second: int, third: int, fourth: int) -> int:
+def fetch_value(plane: Plane, kind: int, first: int, second: int, third: int, fourth: int) -> int:
     value = find_value(plane, kind, first, second, third, fourth)
     if value:
         return value
@@ -86,7 +87,7 @@ def find_route(plane: Plane, call: Call) -> Route:
 @native
 def find_communicator(plane: Plane, handle: int) -> Communicator:
     """The communicator's error handler then applies to the running call."""
-    communicator = Communicator(_fetch_value(plane, COMMUNICATOR_KEY, handle, 0, 0, 0))
+    communicator = Communicator(fetch_value(plane, COMMUNICATOR_KEY, handle, 0, 0, 0))
     plane.error_communicator = handle
     if not communicator:
         set_error(plane, COMMUNICATOR_ERROR, handle)
@@ -94,19 +95,27 @@ def find_communicator(plane: Plane, handle: int) -> Communicator:
 
 
 @native
+def is_committed(state: ObjectState) -> bool:
+    """Return whether a described object is valid. Outside the pool it always is."""
+    return not state or state.value == COMMITTED_STATE
+
+
+@native
 def find_datatype(plane: Plane, handle: int) -> Datatype:
-    datatype = Datatype(_fetch_value(plane, DATATYPE_KEY, handle, 0, 0, 0))
-    if not datatype:
+    datatype = Datatype(fetch_value(plane, DATATYPE_KEY, handle, 0, 0, 0))
+    if not datatype or not is_committed(datatype.state):
         set_error(plane, DATATYPE_ERROR, handle)
+        return Datatype(0)
     return datatype
 
 
 @native
 def find_reduction(plane: Plane, handle: int, datatype: Datatype) -> Reduction:
-    reduction = Reduction(_fetch_value(plane, OPERATION_KEY, handle, 0, 0, 0))
-    if not reduction:
+    reduction = Reduction(fetch_value(plane, OPERATION_KEY, handle, 0, 0, 0))
+    if not reduction or not is_committed(reduction.state):
         set_error(plane, OPERATION_ERROR, handle)
-    elif datatype and reduction.code and not datatype.operation_mask >> reduction.code & 1:
+        return Reduction(0)
+    if datatype and reduction.code and not datatype.operation_mask >> reduction.code & 1:
         set_error(plane, OPERAND_ERROR, handle)
     return reduction
 
@@ -116,29 +125,4 @@ def find_plan(
     plane: Plane, communicator: Communicator, algorithm: int, order: int, size_class: int, root: int
 ) -> Plan:
     variant = algorithm << 2 | order
-    return Plan(_fetch_value(plane, PLAN_KEY, communicator, variant, size_class, root))
-
-
-@native
-def repeat_query(plane: Plane, call: Call, route: Route) -> bool:
-    """Write the outputs of an equal earlier call, and return whether there was one.
-
-    The value has the number of outputs, and for each its argument's index, its size and its words.
-    """
-    count, arguments = route.input_count, call.arguments
-    if count < 0:
-        return False
-    first = arguments[0] if count > 0 else 0
-    second = arguments[1] if count > 1 else 0
-    third = arguments[2] if count > 2 else 0
-    words = Int64Array(find_value(plane, route, first, second, third, call.binding))
-    if not words:
-        return False
-    index = 1
-    for _ in range(words[0]):
-        target, size = arguments[words[index]], words[index + 1]
-        if not target:
-            return False
-        copy_bytes(target, words + 8 * (index + 2), size)
-        index += 2 + (size + 7) // 8
-    return True
+    return Plan(fetch_value(plane, PLAN_KEY, communicator, variant, size_class, root))

@@ -14,7 +14,8 @@ FIRST_REQUEST = 0xAC000000 - (1 << 32)
 ERR_TRUNCATE, ROOT = 14, -3
 REPLACE_HANDLE, NO_OP_HANDLE = 0x5800000D, 0x5800000E
 LOCK_EXCLUSIVE, LOCK_SHARED, MODE_NOCHECK, MODE_NOSUCCEED = 234, 235, 1024, 16384
-OPEN_MPI_BINDING = 1  # The bit of `interface.abi.Binding`.
+OPEN_MPI_BINDING, FORTRAN_BINDING = 1, 2  # The bits of `interface.abi.Binding`.
+UNDEFINED = -32766
 
 
 class Element(IntEnum):
@@ -49,6 +50,15 @@ STANDARD_SEND, BUFFERED_SEND, SYNCHRONOUS_SEND, RECEIVE_MODE, MATCHED_MESSAGE = 
 # The `count` of the first is the size for its status. That of the second is 1 once it is complete.
 FINISHED_TRANSFER, GENERALIZED_REQUEST = 6, 7
 
+# The variants of `HANDLER_ROUTE` besides 0, which `shortcuts.py` runs.
+COMMIT_SHORTCUT, FREE_SHORTCUT, TRANSLATION_SHORTCUT, PACKED_SIZE_SHORTCUT = range(1, 5)
+GRID_RANK_SHORTCUT, COORDINATES_SHORTCUT = range(5, 7)
+# The values of `ObjectState.value`. A group or an operation is committed at its creation.
+FREED_STATE, UNCOMMITTED_STATE, COMMITTED_STATE = range(3)
+# The special values of `KeyPart.size`, and that of `KeyPart.length_index`.
+SCALAR_PART, STRING_PART, NO_ARGUMENT = 0, -1, -1
+MAX_KEY_WORD_COUNT, MEMO_BUCKET_COUNT, MAX_ARGUMENT_COUNT = 2048, 2048, 16
+
 # The variants of `ACCESS_ROUTE` and of `EPOCH_ROUTE`.
 PUT, GET, ACCUMULATE, GET_ACCUMULATE, FETCH_AND_OPERATE, COMPARE_AND_SWAP = range(6)
 FENCE, LOCK, UNLOCK, FLUSH, FLUSH_LOCALLY, END_ACCESS = range(6)
@@ -67,12 +77,12 @@ BETWEEN_GROUPS = 16  # Added to the algorithm on an intercommunicator.
 # Allreduce that adds floats, unless its plan ends with CHECK_SUMS and finds a NaN.
 TREE_ORDER, COMMUTATIVE_ORDER, RANK_ORDER, SUM_ORDER = range(4)
 
-# The first word of a cache's key. That of a query is the address of its route.
+# The first word of a cache's key.
 ROUTE_KEY, COMMUNICATOR_KEY, DATATYPE_KEY, OPERATION_KEY, PLAN_KEY = range(5)
-WINDOW_KEY, WINDOW_CONTEXT_KEY = range(5, 7)
+WINDOW_KEY, WINDOW_CONTEXT_KEY, GROUP_KEY, STATE_KEY = range(5, 9)
 
 # The first word of a message to the supervisor. Those from `CONNECTION_REPORT` on have no reply.
-ATTACH_REQUEST, CACHE_REQUEST, CALL_REQUEST, ERROR_REQUEST, SCRATCH_REQUEST = range(5)
+ATTACH_REQUEST, CACHE_REQUEST, CALL_REQUEST, ERROR_REQUEST = range(4)
 FAILURE_REQUEST, BLOCKED_REQUEST, FINALIZED_REQUEST, REENTRY_REQUEST, STOP_REQUEST = range(5, 10)
 CONNECTION_REPORT, LOST_LINK_REPORT, UNBLOCKED_REPORT, BOUNDARY_REPORT = range(10, 14)
 REPLAY_END_REPORT = 14

@@ -2,16 +2,9 @@
 
 # A test for membership in a tuple would be a loop.
 
-from errno import ENOMEM
-
 from tideover.mpi.data_plane import constants
 from tideover.mpi.data_plane.buffers import run_packing
-from tideover.mpi.data_plane.cache import (
-    check_pointer,
-    find_communicator,
-    find_route,
-    repeat_query,
-)
+from tideover.mpi.data_plane.cache import check_pointer, find_communicator, find_route
 from tideover.mpi.data_plane.client import (
     ACTIVE_RESULT,
     BOUNDARY_STAGE,
@@ -54,6 +47,7 @@ from tideover.mpi.data_plane.control import (
     send_report,
     withdraw_blocked_report,
 )
+from tideover.mpi.data_plane.handlers import run_handler
 from tideover.mpi.data_plane.progress import (
     Wait,
     advance_wait,
@@ -78,6 +72,7 @@ from tideover.mpi.data_plane.requests import (
     get_request,
     is_complete,
 )
+from tideover.mpi.data_plane.shortcuts import answer_call
 from tideover.mpi.data_plane.state import Plane, Request, Route, Waiter
 from tideover.mpi.data_plane.transfers import (
     run_get_count,
@@ -132,7 +127,8 @@ def enter_engine(call: Call) -> int:
     if call.stage == START_STAGE:
         call.result = call.request = call.completed_count = call.combining_request = 0
         call.scratch = call.scratch_size = call.state_size = call.handler_stage = 0
-    if call.stage != START_STAGE or not repeat_query(plane, call, route):
+    has_handler = call.stage == START_STAGE and route.kind == constants.HANDLER_ROUTE
+    if not has_handler or not answer_call(plane, call, route):
         plane.error, plane.error_communicator = 0, 0
         handle_notices(plane)
         if plane.is_stopping or plane.engine.log or plane.replay:
@@ -178,12 +174,13 @@ def _continue_shadowed_call(plane: Plane, call: Call, route: Route) -> int:
 def _continue_call(plane: Plane, call: Call, route: Route) -> int:
     is_resumed = call.stage != START_STAGE
     if call.stage == REQUEST_CALLBACK_STAGE:
+        libc.free(call.scratch)
         call.result = call.callback_result
         return RETURN_RESULT
     if call.stage == START_STAGE and route.kind < constants.FIRST_NATIVE_ROUTE:
         call.stage = HANDLER_STAGE
     if call.stage == HANDLER_STAGE:
-        action = _run_handler(plane, call, constants.CALL_REQUEST)
+        action = run_handler(plane, call, constants.CALL_REQUEST)
         if action != RETURN_RESULT or call.result or route.kind != constants.FINALIZE_ROUTE:
             return action
         call.stage = FLUSH_STAGE
@@ -205,23 +202,8 @@ def _continue_call(plane: Plane, call: Call, route: Route) -> int:
         call.stage, action = REQUEST_CALLBACK_STAGE, RUN_CALLBACK
     if action == RETURN_RESULT and plane.error:
         call.stage = HANDLER_STAGE
-        return _run_handler(plane, call, constants.ERROR_REQUEST)
+        return run_handler(plane, call, constants.ERROR_REQUEST)
     return action
-
-
-@native
-def _run_handler(plane: Plane, call: Call, request_kind: int) -> int:
-    """The supervisor sets the call's result, or asks for scratch memory and sets a callback."""
-    size = ask_supervisor(plane, request_kind, call)
-    libc.free(call.scratch)
-    call.scratch = 0
-    if not size:
-        return RETURN_RESULT
-    call.scratch = libc.malloc(size)
-    if not call.scratch:
-        libc.abort_with_error(plane.failure_message, ENOMEM)
-    ask_supervisor(plane, constants.SCRATCH_REQUEST, call)
-    return RUN_CALLBACK
 
 
 @native

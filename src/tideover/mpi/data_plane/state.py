@@ -1,13 +1,76 @@
 """The structures in a rank's arena. `libmpi.hosting.saved_state` has their stored form."""
 
-from tideover.mpi.data_plane.client import Client, RequestCallbacks, Words
+from tideover.mpi.data_plane.client import Call, Client, RequestCallbacks, Words
 from tideover.native.heap import Heap
-from tideover.native.structures import Array, Atomic, Inline, Int32Array, Structure
+from tideover.native.structures import Array, Atomic, Inline, Int32Array, Int64Array, Structure
 from tideover.transport.engine import state
 from tideover.transport.engine.packing import RunTable
 from tideover.transport.engine.state import Collective, Engine, Operation, Word
 
 BUCKET_COUNT = 1 << 14
+
+
+class KeyPart(Structure):
+    """One input of a routine. The fields after `next` are those of `calls.Input`."""
+
+    next: "KeyPart"
+    index: int
+    length_index: int
+    size: int
+    fortran_size: int
+
+
+class ObjectState(Structure):
+    """That of an object in the pool of `objects/pool.py`. `null_handle` tells its kind.
+
+    With `is_changed`, it is in the list `Plane.changed_states`.
+    """
+
+    next: "ObjectState"
+    is_changed: bool
+    handle: int
+    null_handle: int
+    value: Atomic[int]
+
+
+class Memo(Structure):
+    """The effects of a handler's call. The words of its key, its guards and its outputs follow.
+
+    A guard is an `ObjectState` that must not be freed. An output has its argument's index, its size
+    and its words. Any `reused_state` must be freed, and gets `reused_value`.
+    """
+
+    next: "Memo"
+    key_word_count: int
+    guard_count: int
+    output_count: int
+    reused_state: ObjectState
+    reused_value: int
+
+
+class MemoBuckets(Array[Memo]):
+    pass
+
+
+class Continuation(Structure):
+    """A function that a handler's call runs next. Relocations and then the scratch memory follow.
+
+    A relocation is the offset, in the scratch memory, of a word that holds another such offset.
+
+    Attributes:
+        function: 0 for `Client.run_call`.
+        offset_mask: A bit for each of `arguments` that is such an offset.
+        is_final: The function's result is that of the call.
+    """
+
+    function: int
+    arguments: Inline[Words]
+    offset_mask: int
+    is_final: int
+    state_size: int
+    data_size: int
+    memory_size: int
+    relocation_count: int
 
 
 class Route(Structure):
@@ -19,7 +82,8 @@ class Route(Structure):
         is_for_one_rank: It synchronizes with one rank of a window.
         is_large: Its counts have 64 bits.
         call_code: The routine's code in the signature of a collective call.
-        input_count: The arguments that are the key of a cached query, or -1.
+        null_handle: That of the kind of object that the routine commits or frees.
+        has_memos: The inputs from `first_key_part` on determine the results of a handler.
     """
 
     kind: int
@@ -32,7 +96,9 @@ class Route(Structure):
     send_form: int
     receive_form: int
     call_code: int
-    input_count: int
+    null_handle: int
+    has_memos: bool
+    first_key_part: KeyPart
 
 
 class Communicator(Structure):
@@ -40,6 +106,7 @@ class Communicator(Structure):
 
     The `transport` of an intercommunicator has the ranks of both groups. Messages go to its
     `peer_count` ranks from `first_peer` on, and `local_rank` is one of the `local_size` others.
+    `axes` has the length and the periodicity of each dimension of a Cartesian topology.
     """
 
     transport: Inline[state.Communicator]
@@ -52,6 +119,17 @@ class Communicator(Structure):
     peer_count: int
     local_rank: int
     local_size: int
+    axis_count: int
+    axes: Int32Array
+
+
+class Group(Structure):
+    """`sorted_ranks` are in the order of their `members`. Only a pooled object has a `state`."""
+
+    state: ObjectState
+    size: int
+    members: Int32Array
+    sorted_ranks: Int32Array
 
 
 class Datatype(Structure):
@@ -76,6 +154,7 @@ class Datatype(Structure):
     numpy_element: int
     operation_mask: int
     has_exact_operations: bool
+    state: ObjectState
 
 
 class Reduction(Structure):
@@ -85,6 +164,7 @@ class Reduction(Structure):
     adapter: int
     function: int
     is_commutative: bool
+    state: ObjectState
 
 
 class Staging(Structure):
@@ -206,6 +286,8 @@ class Plane(Structure):
         wake_count: Rises when the supervisor has changed `limit`.
         is_stopping: The rank asks to be parked in its present or its next communicating call.
         missing_key: What a `CACHE_REQUEST` asks for.
+        key_words: The key of the memo that the running call has missed, if `key_word_count` > 0.
+        handled_call: A copy of the call of a `CALL_REQUEST` or an `ERROR_REQUEST`.
         orphans: Active requests that the program no longer has.
         callback_count: The requests with `needs_callback`.
         due_callbacks: Those of generalized requests that the running call must run at its end.
@@ -237,6 +319,13 @@ class Plane(Structure):
     replay: Replay
     buckets: Buckets
     missing_key: Inline[Key]
+    memo_buckets: MemoBuckets
+    key_words: Int64Array
+    key_word_count: int
+    key_bucket_index: int
+    changed_states: Atomic[int]
+    handled_call: Inline[Call]
+    handled_arguments: Int64Array
     requests: Requests
     request_count: int
     unused_request: Request

@@ -8,7 +8,8 @@ import struct
 from typing import TypeVar
 
 from tideover.errors import ProgramError
-from tideover.mpi.data_plane.state import BUCKET_COUNT, Buckets, Plane
+from tideover.mpi.data_plane import constants
+from tideover.mpi.data_plane.state import BUCKET_COUNT, Buckets, MemoBuckets, Plane
 from tideover.mpi.hosting.loader import read_engine_image
 from tideover.mpi.settings import MpiSettings
 from tideover.native import heap
@@ -104,6 +105,9 @@ class Arena:
         )
         plane.first_descriptor = get_first_runtime_descriptor()
         plane.buckets = Buckets(heap.allocate(8 * BUCKET_COUNT))  # New memory is zeroed.
+        plane.memo_buckets = MemoBuckets(heap.allocate(8 * constants.MEMO_BUCKET_COUNT))
+        plane.key_words = Int64Array(heap.allocate(8 * constants.MAX_KEY_WORD_COUNT))
+        plane.handled_arguments = Int64Array(heap.allocate(8 * constants.MAX_ARGUMENT_COUNT))
         plane.rank_count = settings.rank_count
         plane.uses_tree_order = settings.reduction_order == "pairwise"
         plane.is_oversubscribed = settings.local_rank_count > len(os.sched_getaffinity(0))

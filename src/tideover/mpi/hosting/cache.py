@@ -1,16 +1,18 @@
 """Fills and invalidates the cache of one engine. Its arena is selected during every method."""
 
-import struct
+from array import array
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Hashable
 
-from tideover.mpi.calls import CommunicatorDescriptor, ControlPlane, DatatypeDescriptor
+from tideover.mpi.calls import Cached, CommunicatorDescriptor, ControlPlane, DatatypeDescriptor
 from tideover.mpi.data_plane import constants
 from tideover.mpi.data_plane.cache import compute_bucket
 from tideover.mpi.data_plane.state import (
     CacheEntry,
     Communicator,
     Datatype,
+    Group,
+    ObjectState,
     Plane,
     Reduction,
     Route,
@@ -19,11 +21,12 @@ from tideover.mpi.data_plane.window_state import Window
 from tideover.mpi.hosting.arena import create_structure, store_bytes
 from tideover.mpi.hosting.communicators import HostedCommunicator
 from tideover.mpi.hosting.datatypes import PREDEFINED_OPERATIONS, create_datatype, free_datatype
+from tideover.mpi.hosting.memos import Memos, set_key_parts
 from tideover.mpi.hosting.routes import fill_route
 from tideover.mpi.hosting.windows import load_window
 from tideover.mpi.settings import MpiSettings
 from tideover.native import heap
-from tideover.support.alignment import round_up
+from tideover.native.structures import Int32Array, get_size
 
 Key = tuple[int, int, int, int, int]
 
@@ -61,6 +64,8 @@ class Cache:
         self._live_communicators: dict[int, Communicator] = {}
         self._invalidated_handles: set[int] = set()
         self._retired: list[Communicator | Datatype] = []
+        self._states: dict[int, ObjectState] = {}
+        self._memos = Memos(plane)
 
     def get_name(self, call_key: int) -> str:
         return self._names[call_key]
@@ -69,6 +74,8 @@ class Cache:
         if name not in self._routes:
             self._routes[name] = create_structure(Route)
             fill_route(self._routes[name], name)
+            if (inputs := self._control_plane.list_inputs(name)) is not None:
+                set_key_parts(self._routes[name], inputs)
         self._names[call_key] = name
         self._insert((constants.ROUTE_KEY, call_key, 0, 0, 0), self._routes[name])
         return self._routes[name]
@@ -88,6 +95,7 @@ class Cache:
             constants.COMMUNICATOR_KEY: self.find_communicator,
             constants.DATATYPE_KEY: self._create_datatype,
             constants.OPERATION_KEY: self._create_reduction,
+            constants.GROUP_KEY: self._create_group,
         }[kind]
         if value := describe(handle):
             self._keys_by_handle[handle].append((kind, handle, 0, 0, 0))
@@ -164,7 +172,7 @@ class Cache:
         if (descriptor := self._control_plane.describe_datatype(handle)) is None:
             return 0
         datatype = create_datatype(descriptor)
-        self.datatypes[datatype] = descriptor
+        self.datatypes[datatype], datatype.state = descriptor, self._find_state(handle)
         return datatype
 
     def _create_reduction(self, handle: int) -> int:
@@ -177,27 +185,65 @@ class Cache:
         reduction = create_structure(Reduction)
         reduction.adapter, reduction.function = descriptor.adapter, descriptor.function
         reduction.is_commutative = descriptor.is_commutative
+        reduction.state = self._find_state(handle)
         return reduction
 
-    def add_query(
-        self, name: str, binding: int, inputs: Sequence[int], outputs: list[tuple[int, bytes]]
-    ) -> None:
-        """`outputs` has the index of an argument and the bytes to write there."""
-        route = self._routes[name]
-        first, second, third = (*inputs, 0, 0, 0)[:3]
-        route.input_count, key = len(inputs), (route, first, second, third, binding)
-        if key in self._entries:  # The engine has found a null pointer among the outputs.
-            return
-        parts = (
-            struct.pack("<qq", index, len(data)) + data.ljust(round_up(len(data), 8), b"\0")
-            for index, data in outputs
-        )
-        self._insert(key, store_bytes(struct.pack("<q", len(outputs)) + b"".join(parts)))
-        self._keys_by_handle[first].append(key)
+    def _create_group(self, handle: int) -> int:
+        if (members := self._control_plane.describe_group(handle)) is None:
+            return 0
+        words = array("i", (*members, *sorted(range(len(members)), key=members.__getitem__)))
+        group = Group(store_bytes(bytes(get_size(Group)) + words.tobytes()))
+        group.state, group.size = self._find_state(handle), len(members)
+        group.members = Int32Array(group + get_size(Group))
+        group.sorted_ranks = Int32Array(group.members + 4 * len(members))
+        return group
 
-    def invalidate(self, handle: int) -> None:
+    def _find_state(self, handle: int) -> ObjectState:
+        """Return 0 unless the object is in the pool."""
+        if handle not in self._states:
+            if (pooled := self._control_plane.describe_state(handle)) is None:
+                return ObjectState(0)
+            self._states[handle] = state = create_structure(ObjectState)
+            state.handle, state.value, state.null_handle = handle, pooled.value, pooled.null_handle
+            self._keys_by_handle[handle].append((constants.STATE_KEY, handle, 0, 0, 0))
+            self._insert((constants.STATE_KEY, handle, 0, 0, 0), state)
+        return self._states[handle]
+
+    def update_state(self, handle: int) -> None:
+        if pooled := self._control_plane.describe_state(handle):
+            self._find_state(handle).value = pooled.value
+
+    def report_states(self, *, is_engine_stopped: bool) -> None:
+        """Give the control plane the states that the engine has changed.
+
+        A running engine only prepends to their list, which then stays as it is.
+        """
+        if not (state := ObjectState(self._plane.changed_states)):
+            return
+        while state:
+            self._control_plane.set_state(state.handle, state.value)
+            if is_engine_stopped:
+                state.is_changed = False
+            state = state.next
+        if is_engine_stopped:
+            self._plane.changed_states = 0
+
+    def add_memo(self, outcome: Cached, outputs: list[tuple[int, bytes]]) -> None:
+        """`outputs` has the index of an argument and the bytes to write there."""
+        handles = (item for item in outcome.dependencies if isinstance(item, int))
+        states = {handle: state for handle in handles if (state := self._find_state(handle))}
+        if self._plane.key_word_count:
+            self._memos.add_memo(outcome, outputs, states)
+
+    def invalidate(self, dependency: Hashable) -> None:
         """The caller ends with `free_unused`."""
+        self._memos.invalidate(dependency)
+        if isinstance(dependency, int):
+            self._remove_descriptors(dependency)
+
+    def _remove_descriptors(self, handle: int) -> None:
         self._invalidated_handles.add(handle)
+        self._states.pop(handle, None)
         for key in self._keys_by_handle.pop(handle, ()):
             value = self._remove(key)
             if key[0] == constants.DATATYPE_KEY:
@@ -206,10 +252,13 @@ class Cache:
                 heap.free(value)
 
     def invalidate_all(self) -> None:
+        self._memos.invalidate_all()
         for handle in {*self._keys_by_handle, *self._live_communicators}:
             self.invalidate(handle)
 
     def free_unused(self) -> None:
+        if not self._invalidated_handles:
+            return
         for handle in self._invalidated_handles & self._live_communicators.keys():
             if not self.is_live(self._live_communicators[handle]):
                 self._retired.append(self._live_communicators.pop(handle))

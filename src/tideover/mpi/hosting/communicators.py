@@ -66,6 +66,10 @@ class HostedCommunicator:
         structure.handle, structure.destination_count = handle, len(descriptor.destinations)
         structure.source_count = -1 if descriptor.sources is None else len(descriptor.sources)
         structure.sources = Int32Array(store_bytes(array("i", descriptor.sources or ()).tobytes()))
+        if descriptor.axes:
+            words = array("i", [word for axis in descriptor.axes for word in axis])
+            structure.axis_count = len(descriptor.axes)
+            structure.axes = Int32Array(store_bytes(words.tobytes()))
 
     @functools.cached_property
     def _topology(self) -> Topology:
@@ -126,4 +130,5 @@ class HostedCommunicator:
             heap.free(plan)
         heap.free(self.structure.transport.members)
         heap.free(self.structure.sources)
+        heap.free(self.structure.axes)
         heap.free(self.structure)

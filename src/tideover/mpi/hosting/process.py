@@ -67,9 +67,9 @@ class Process:
         except ProcessLookupError:
             pass
 
-    def send_reply(self, value: int = 0, descriptors: tuple[int, ...] = ()) -> None:
+    def send_reply(self, value: int = 0) -> None:
         assert self.control is not None
-        socket.send_fds(self.control, [MESSAGE.pack(value, 0, 0, 0)], descriptors)
+        self.control.send(MESSAGE.pack(value, 0, 0, 0))
 
     def raise_descriptor_limit(self) -> None:
         """Let a restored client that is attaching open descriptors, even if the program has all.
@@ -87,8 +87,10 @@ class Process:
         """Reply to `ATTACH_REQUEST`."""
         self._notice_socket, other_end = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         self._notice_socket.setblocking(False)
+        assert self.control is not None
         with other_end:
-            self.send_reply(self._program_soft_limit, (other_end.fileno(),))
+            reply = MESSAGE.pack(self._program_soft_limit, 0, 0, 0)
+            socket.send_fds(self.control, [reply], [other_end.fileno()])
 
     def queue_notice(
         self, kind: int, first: int, second: int = 0, descriptor: int | None = None

@@ -57,7 +57,6 @@ class Rank:
         self.is_initialized = self._is_finalizing = self.is_finalized = self.has_failed = False
         self.backlogs = Backlogs()
         self._requested_peer_ranks: set[int] = set()
-        self._callbacks: dict[Process, tuple[Stage, calls.Invoke | calls.Callback]] = {}
 
     def attach_process(
         self, pid: int, client_address: int, discard: Callable[[Process], None]
@@ -144,6 +143,8 @@ class Rank:
     def handle_message(self, process: Process, kind: int, argument: int) -> None:
         process.arena.select()
         engine = process.plane.engine
+        if self.owner is not None and constants.CACHE_REQUEST <= kind <= constants.ERROR_REQUEST:
+            self.owner.cache.report_states(is_engine_stopped=process is self.owner)
         match kind:
             case constants.ATTACH_REQUEST:
                 process.open_notice_socket()
@@ -152,13 +153,8 @@ class Rank:
             case constants.CACHE_REQUEST:
                 process.send_reply(process.cache.fill_miss())
             case constants.CALL_REQUEST | constants.ERROR_REQUEST:
-                stage = Stage(process.plane, process.cache, process.memory, argument)
+                stage = Stage(self.rank, process.plane, process.cache, process.memory)
                 self._apply_outcome(process, stage, self._run_handler(process, stage, kind))
-            case constants.SCRATCH_REQUEST:
-                stage, outcome = self._callbacks.pop(process)
-                variables = process.memory.read_structure(client.Client, process.client_address)
-                stage.write_callback(outcome, variables.run_call)
-                process.send_reply()
             case constants.FAILURE_REQUEST:
                 self.fail(messages.describe_failure(engine))
             case constants.REENTRY_REQUEST:
@@ -220,8 +216,7 @@ class Rank:
     def _apply_outcome(self, process: Process, stage: Stage, outcome: calls.Outcome) -> None:
         if isinstance(outcome, calls.Cached):
             if process.communicates and not stage.stage:
-                inputs = stage.arguments[: outcome.input_count]
-                process.cache.add_query(stage.name, stage.binding, inputs, stage.outputs)
+                process.cache.add_memo(outcome, stage.outputs)
             outcome = 0
         is_accepted = outcome == 0 or isinstance(outcome, calls.Invoke)  # Or the barrier is next.
         if is_accepted and stage.name in ("Init", "Init_thread") and not self.is_initialized:
@@ -240,8 +235,7 @@ class Rank:
             stage.write_result(outcome)
             process.send_reply()
         else:
-            self._callbacks[process] = stage, outcome
-            process.send_reply(stage.measure_scratch(outcome))
+            process.send_reply(stage.store_continuation(outcome))
 
     def _report_blocked(self, process: Process, call: client.Call) -> None:
         plane = process.plane
@@ -253,6 +247,8 @@ class Rank:
         self._host.report_blocked(self.rank, description)
 
     def save(self, channel_memory: mmap.mmap) -> SavedRank:
+        if self.owner is not None:
+            self.owner.cache.report_states(is_engine_stopped=True)
         processes = [
             SavedProcess(
                 process.pid,

@@ -17,6 +17,7 @@ from tideover.mpi.data_plane.constants import (
     VECTOR_FORM,
 )
 from tideover.mpi.data_plane.state import Route
+from tideover.mpi.interface.abi import HANDLES
 from tideover.transport.engine import schedules
 from tideover.transport.messages import CALL_CODES
 
@@ -30,6 +31,7 @@ class _Row(NamedTuple):
     is_persistent: bool = False
     is_for_one_rank: bool = False
     call_code: int = 0
+    null_handle: int = 0
 
 
 _COLLECTIVES = {
@@ -92,6 +94,17 @@ _PASSIVE_CALLS = {
     "flush": constants.FLUSH,
     "flush_local": constants.FLUSH_LOCALLY,
 }
+# The shortcut of a handler, and the name of the null handle of its object in the pool.
+_SHORTCUTS = {
+    "Type_commit": (constants.COMMIT_SHORTCUT, "DATATYPE_NULL"),
+    "Type_free": (constants.FREE_SHORTCUT, "DATATYPE_NULL"),
+    "Group_free": (constants.FREE_SHORTCUT, "GROUP_NULL"),
+    "Op_free": (constants.FREE_SHORTCUT, "OP_NULL"),
+    "Group_translate_ranks": (constants.TRANSLATION_SHORTCUT, ""),
+    "Pack_size": (constants.PACKED_SIZE_SHORTCUT, ""),
+    "Cart_rank": (constants.GRID_RANK_SHORTCUT, ""),
+    "Cart_coords": (constants.COORDINATES_SHORTCUT, ""),
+}
 _WAIT_KINDS = {
     "": constants.WAIT_ROUTE,
     "all": constants.WAIT_ALL_ROUTE,
@@ -125,6 +138,8 @@ def _list_rows() -> dict[str, _Row]:
     rows["Grequest_start"] = _Row(constants.GENERALIZED_START_ROUTE)
     rows["Grequest_complete"] = _Row(constants.GENERALIZED_END_ROUTE)
     rows["Serve_windows"] = _Row(constants.PROGRESS_ROUTE)
+    for name, (variant, null_name) in _SHORTCUTS.items():
+        rows[name] = _Row(constants.HANDLER_ROUTE, variant, null_handle=HANDLES.get(null_name, 0))
     for name, variant in _ACCESSES.items():
         rows[name] = row = _Row(constants.ACCESS_ROUTE, variant)
         rows[f"R{name.lower()}"] = row._replace(is_immediate=True)
@@ -153,6 +168,6 @@ def fill_route(route: Route, name: str) -> None:
     row = _ROWS.get(name.removesuffix("_c"), _Row(constants.HANDLER_ROUTE))
     for field, value in row._asdict().items():
         setattr(route, field, value)
-    route.is_large, route.input_count = name.endswith("_c"), -1
+    route.is_large = name.endswith("_c")
     has_addresses = row.variant == NEIGHBOR_EXCHANGE and row.send_form == TYPED_FORM
     route.has_large_displacements = route.is_large or has_addresses

@@ -6,25 +6,28 @@ The scratch memory of an outcome has the handler's state, its data, and then any
 import ctypes
 import struct
 import zlib
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 from typing import TypeVar
 
 from tideover.mpi.calls import Callback, Invoke, Scratch
 from tideover.mpi.data_plane import client
-from tideover.mpi.data_plane.constants import FINISHED_TRANSFER, FIRST_REQUEST
+from tideover.mpi.data_plane.constants import FINISHED_TRANSFER, FIRST_REQUEST, MAX_ARGUMENT_COUNT
+from tideover.mpi.data_plane.handlers import CALL_SIZE, CALLBACK_ARGUMENT_COUNT, CONTINUATION_SIZE
 from tideover.mpi.data_plane.requests import create_request
 from tideover.mpi.data_plane.state import Communicator, Plane
+from tideover.mpi.hosting.arena import store_bytes
 from tideover.mpi.hosting.cache import Cache
 from tideover.mpi.hosting.windows import encode_window
-from tideover.native.structures import Int64Array, Structure, get_fields, get_size
+from tideover.native.structures import Structure, get_fields, get_size
 from tideover.support.alignment import round_up
 from tideover.support.libc import PAGE_SIZE, read_memory, write_memory
 
 Remote = TypeVar("Remote", bound=Structure)
 
-_CALL_SIZE = get_size(client.Call)
 _ALIGNMENT = 16
-_CALLBACK_ARGUMENT_COUNT = 8
+_CONTINUATION = struct.Struct(f"<{CONTINUATION_SIZE // 8}q")
+_CALL_HEAD = struct.Struct("<5q")  # The fields from `key` to `argument_count`.
+_CALL_POINTER_OFFSETS = [get_fields(client.Call)[name][0] for name in ("name", "arguments")]
 
 
 class ProcessMemory:
@@ -67,19 +70,14 @@ class Stage:
         outputs: What `write_output` has written.
     """
 
-    def __init__(self, plane: Plane, cache: Cache, memory: ProcessMemory, address: int) -> None:
-        self._plane, self._cache, self._address, self.memory = plane, cache, address, memory
-        self._call = call = memory.read_structure(client.Call, address)
-        self.rank, self.name, self.binding = (
-            plane.engine.rank,
-            cache.get_name(call.key),
-            call.binding,
-        )
-        count = call.argument_count
-        self.arguments: tuple[int, ...] = struct.unpack(
-            f"<{count}q", memory.read(call.arguments, 8 * count)
-        )
-        self.stage, self.is_nested = call.handler_stage, call.key < 0
+    def __init__(self, rank: int, plane: Plane, cache: Cache, memory: ProcessMemory) -> None:
+        self.rank, self._plane, self._cache, self.memory = rank, plane, cache, memory
+        self._call = call = plane.handled_call
+        key, _, self.binding, _, count = _CALL_HEAD.unpack(ctypes.string_at(call, _CALL_HEAD.size))
+        assert count <= MAX_ARGUMENT_COUNT
+        data = ctypes.string_at(plane.handled_arguments, 8 * count)
+        self.arguments: tuple[int, ...] = struct.unpack(f"<{count}q", data)
+        self.name, self.stage, self.is_nested = cache.get_name(key), call.handler_stage, key < 0
         self.state, self.scratch, self.result = b"", b"", 0
         self.outputs: list[tuple[int, bytes]] = []
         if self.stage:
@@ -92,8 +90,11 @@ class Stage:
         self.memory.write(self.arguments[index], data)
         self.outputs.append((index, bytes(data)))
 
-    def invalidate(self, handle: int) -> None:
-        self._cache.invalidate(handle)
+    def invalidate(self, dependency: Hashable) -> None:
+        self._cache.invalidate(dependency)
+
+    def update_state(self, handle: int) -> None:
+        self._cache.update_state(handle)
 
     def create_request(self, byte_count: int = 0) -> int:
         handle: int = create_request(self._plane, Communicator(0)).handle
@@ -114,47 +115,44 @@ class Stage:
         self._cache.remove_window(handle)
 
     def write_result(self, error_code: int) -> None:
-        self.memory.write_word(client.Call, self._address, "result", error_code)
+        self._call.result = error_code
 
-    def measure_scratch(self, outcome: Invoke | Callback) -> int:
-        return len(self._encode_scratch(outcome, 0)[0]) + 1
-
-    def write_callback(self, outcome: Invoke | Callback, run_call: int) -> None:
-        """Set the call's callback, after the engine has allocated its scratch memory."""
-        call = self.memory.read_structure(client.Call, self._address)
-        scratch, arguments = self._encode_scratch(outcome, call.scratch)
-        self.memory.write(call.scratch, scratch)
-        call.state_size, call.scratch_size = len(outcome.state), len(outcome.scratch)
-        call.handler_stage += 1
-        call.callback = run_call if isinstance(outcome, Invoke) else outcome.function
-        if len(arguments) > _CALLBACK_ARGUMENT_COUNT:
-            raise ValueError(f"A callback has {len(arguments)} arguments.")
-        for index, argument in enumerate(arguments):
-            Int64Array(call.callback_arguments)[index] = argument
-        self.memory.write(self._address, ctypes.string_at(int(call), _CALL_SIZE))
-
-    def _encode_scratch(self, outcome: Invoke | Callback, address: int) -> tuple[bytes, list[int]]:
-        """Return the memory for `address`, and the arguments of the callback."""
-        memory = _pad_bytes(outcome.state)
-        arguments = [
-            address + len(memory) + item.offset if isinstance(item, Scratch) else item
+    def store_continuation(self, outcome: Invoke | Callback) -> int:
+        """Return the address of a new `Continuation`, which the engine frees."""
+        parts = [_pad_bytes(outcome.state), _pad_bytes(outcome.scratch)]
+        words = [
+            len(parts[0]) + item.offset if isinstance(item, Scratch) else item
             for item in outcome.arguments
         ]
-        memory += _pad_bytes(outcome.scratch)
-        if isinstance(outcome, Callback):
-            return memory, arguments
-        name, nested, nested_address = (
-            outcome.name.encode(),
-            client.Call.create(),
-            address + len(memory),
+        indices = [i for i, item in enumerate(outcome.arguments) if isinstance(item, Scratch)]
+        relocations: list[int] = []
+        if isinstance(outcome, Invoke):
+            start, name = sum(map(len, parts)), outcome.name.encode()
+            arguments_start = start + CALL_SIZE
+            relocations = [start + offset for offset in _CALL_POINTER_OFFSETS]
+            relocations += [arguments_start + 8 * index for index in indices]
+            key, name_start = -1 - zlib.crc32(name), arguments_start + 8 * len(words)
+            head = _CALL_HEAD.pack(key, name_start, self.binding, arguments_start, len(words))
+            parts += head.ljust(CALL_SIZE, b"\0"), _pack_words(words), name + b"\0"
+            function, is_final, words, indices = 0, outcome.is_final, [start], [0]
+        else:
+            function, is_final = outcome.function, False
+        header = _CONTINUATION.pack(
+            function,
+            *words,
+            *[0] * (CALLBACK_ARGUMENT_COUNT - len(words)),
+            sum(1 << index for index in indices),
+            is_final,
+            len(outcome.state),
+            len(outcome.scratch),
+            sum(map(len, parts)),
+            len(relocations),
         )
-        nested.key, nested.binding = -1 - zlib.crc32(name), self.binding
-        nested.arguments = Int64Array(nested_address + _CALL_SIZE)
-        nested.argument_count, nested.name = len(arguments), nested.arguments + 8 * len(arguments)
-        memory += ctypes.string_at(int(nested), _CALL_SIZE)
-        return memory + struct.pack(f"<{len(arguments)}q", *arguments) + name + b"\0", [
-            nested_address
-        ]
+        return store_bytes(b"".join((header, _pack_words(relocations), *parts)))
+
+
+def _pack_words(words: Sequence[int]) -> bytes:
+    return struct.pack(f"<{len(words)}q", *words)
 
 
 def _pad_bytes(data: bytes) -> bytes:

@@ -1,17 +1,21 @@
 """Decodes a call's inputs and writes its outputs, as the table of routines describes them."""
 
 import contextlib
+import functools
 from collections.abc import Sequence
 from typing import Any
 
+from tideover.mpi.calls import Input
+from tideover.mpi.data_plane.constants import NO_ARGUMENT, SCALAR_PART, STRING_PART
 from tideover.mpi.interface.abi import (
     HANDLES,
     MPICH,
     PREDEFINED_HANDLES,
+    Binding,
     ErrorClass,
     limit_count,
 )
-from tideover.mpi.interface.routines import Parameter, Routine
+from tideover.mpi.interface.routines import ROUTINES, Parameter, Routine
 from tideover.mpi.objects.context import Context, MpiError, check_argument, pack_integers
 from tideover.mpi.objects.tables import Datatype, Tables
 from tideover.mpi.objects.type_maps import get_predefined_maps
@@ -51,14 +55,37 @@ def get_object(context: Context, kind: str, handle: int) -> Any:
         if kind == "info" and not context.is_open_mpi:
             error_class = ErrorClass.ARG
         raise MpiError(error_class, f"The {noun} {problem}.")
+    context.dependencies.add(handle)
     return item
 
 
 def _get_format(context: Context, routine: Routine, kind: str) -> str:
     """Return the `struct` code of one item."""
-    is_wide = kind in ("aint", "address", "pointer") or (kind == "count" and routine.is_large)
-    is_wide = is_wide or (kind == "file" and not context.call.binding)  # It is a pointer there.
-    return "q" if is_wide or (kind == "oldaint" and not context.is_fortran) else "i"
+    return "q" if _get_item_size(routine.is_large, kind, context.call.binding) == 8 else "i"
+
+
+@functools.cache
+def _get_item_size(is_large: bool, kind: str, binding: int) -> int:
+    is_wide = kind in ("aint", "address", "pointer") or (kind == "count" and is_large)
+    is_wide = is_wide or (kind == "file" and not binding)  # It is a pointer there.
+    return 8 if is_wide or (kind == "oldaint" and not binding & Binding.FORTRAN) else 4
+
+
+def list_inputs(routine: Routine) -> list[Input]:
+    """Return what `decode_inputs` reads. Of a status, that is the count and the cancellation."""
+    inputs = []
+    for index, parameter in enumerate(routine.parameters):
+        kind, length = parameter.kind, parameter.length
+        if parameter.direction == ">" or parameter.is_c_only:
+            continue
+        if kind in ("string", "status"):
+            sizes = [STRING_PART if kind == "string" else 8] * 2
+        elif length is None and not parameter.direction:
+            sizes = [SCALAR_PART] * 2
+        else:
+            sizes = [_get_item_size(routine.is_large, kind, item) for item in (0, Binding.FORTRAN)]
+        inputs.append(Input(index, NO_ARGUMENT if length is None else int(length), *sizes))
+    return inputs
 
 
 def decode_inputs(context: Context, routine: Routine) -> list[Any]:
@@ -94,15 +121,16 @@ def _decode_input(context: Context, routine: Routine, parameter: Parameter, argu
     return values[0] if parameter.length is None else values
 
 
-def _list_output_indices(routine: Routine) -> list[int]:
+@functools.cache
+def _list_output_indices(name: str) -> list[int]:
     """A handler gets a buffer's address as an input."""
-    parameters = enumerate(routine.parameters)
+    parameters = enumerate(ROUTINES[name].parameters)
     return [index for index, item in parameters if item.direction and item.kind != "buffer"]
 
 
 def check_output_addresses(context: Context, routine: Routine) -> None:
     """Fail before the handler has any effect. An array may be null, since it may be empty."""
-    for index in _list_output_indices(routine):
+    for index in _list_output_indices(routine.name):
         is_valid = context.call.arguments[index] or routine.parameters[index].length is not None
         check_argument(is_valid, f"Argument {index + 1} is a null pointer.")
 
@@ -116,7 +144,7 @@ def clear_communicator_outputs(context: Context, routine: Routine) -> None:
 
 
 def write_outputs(context: Context, routine: Routine, result: Any) -> None:
-    indices = _list_output_indices(routine)
+    indices = _list_output_indices(routine.name)
     outputs = (result,) if len(indices) == 1 else result or ()
     for index, output in zip(indices, outputs, strict=True):
         if output is not None:

@@ -11,6 +11,7 @@ from tideover.mpi.interface.keyvals import (
     get_predefined_value,
 )
 from tideover.mpi.objects.context import (
+    LIBRARY_STATE,
     Context,
     MpiError,
     check_argument,
@@ -51,11 +52,13 @@ def create_keyval(
     return handle
 
 
-def _release_keyval(tables: Tables, handle: int) -> None:
+def _release_keyval(context: Context, handle: int) -> None:
+    tables = context.tables
     tables.keyvals[handle].reference_count -= 1
     if not tables.keyvals[handle].reference_count:
         del tables.keyvals[handle]
         tables.release_handle("keyval", handle)
+        context.call.invalidate(handle)
 
 
 def _list_owners(tables: Tables) -> Iterable[Owner]:
@@ -71,20 +74,21 @@ def free_keyval(context: Context, handle: int) -> int:
     is_valid = is_owned or not context.is_open_mpi  # MPICH ignores a repeated call.
     check_argument(is_valid, f"The keyval {handle} has been freed.", ErrorClass.KEYVAL)
     if is_owned:
-        _release_keyval(context.tables, handle)
+        _release_keyval(context, handle)
     return context.integers["KEYVAL_INVALID"]
 
 
 def _store_attribute(context: Context, owner: Owner, keyval: int, attribute: Attribute) -> None:
     context.tables.keyvals[keyval].reference_count += keyval not in owner.attributes
     owner.attributes[keyval] = attribute
-    context.call.invalidate(owner.handle)
+    context.pool.remove_entry(context.call, owner.handle)
+    context.call.invalidate((owner.handle, keyval))
 
 
 def _remove_attribute(context: Context, owner: Owner, keyval: int) -> None:
     if owner.attributes.pop(keyval, None) is not None:
-        _release_keyval(context.tables, keyval)
-        context.call.invalidate(owner.handle)
+        _release_keyval(context, keyval)
+        context.call.invalidate((owner.handle, keyval))
 
 
 def discard_attributes(context: Context, owner: Owner) -> None:
@@ -189,6 +193,7 @@ def get_attribute(
     context: Context, owner: Owner, keyval: int, slots_address: int
 ) -> tuple[int | None, bool]:
     name = find_predefined_keyval(context.abi, _get_kind(owner), keyval)
+    context.dependencies |= {LIBRARY_STATE} if name else {keyval, (owner.handle, keyval)}
     if name is not None and isinstance(owner, Window):
         return _get_window_attribute(context, owner, name), True
     if name is None:
@@ -238,10 +243,13 @@ def _find_free_slot(tables: Tables) -> int:
 @register_handler("Comm_set_name", "Type_set_name", "Win_set_name")
 def set_name(context: Context, owner: Owner, name: bytes) -> None:
     owner.name = name[: context.integers["MAX_OBJECT_NAME"] - 1]
+    context.pool.remove_entry(context.call, owner.handle)
+    context.call.invalidate((owner.handle, "name"))
 
 
-@register_handler("Comm_get_name", "Type_get_name", "Win_get_name")
+@register_handler("Comm_get_name", "Type_get_name", "Win_get_name", is_cached=True)
 def get_name(context: Context, owner: Owner | None) -> tuple[bytes, int]:
     kind = _get_routine_kind(context).replace("type", "datatype")
     name = f"MPI_{kind.upper()}_NULL".encode() if owner is None else owner.name
+    context.dependencies.add((context.call.arguments[0], "name"))
     return name, len(name)

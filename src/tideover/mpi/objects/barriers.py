@@ -25,7 +25,7 @@ _RESULT_NAMES = frozenset(
         "Intercomm_create_from_groups",
     )
 )
-_IN_BARRIER = "in final barrier"  # The state of the last stage.
+_IN_BARRIER = "in final barrier"  # The state of a last stage, in the images of format 3.
 
 
 def _find_communicator(context: Context, result: Any) -> int | None:
@@ -50,10 +50,10 @@ def create_final_barrier(context: Context, result: Any) -> Invoke | None:
         return None
     if context.call.name in ("Comm_idup", "Comm_idup_with_info"):  # It returns this request.
         arguments = context.call.arguments
-        return Invoke("Ibarrier", (arguments[0], arguments[-1]), state=encode_state(_IN_BARRIER))
+        return Invoke("Ibarrier", (arguments[0], arguments[-1]), is_final=True)
     if (handle := _find_communicator(context, result)) is None:
         return None
-    return Invoke("Barrier", (handle,), state=encode_state(_IN_BARRIER))
+    return Invoke("Barrier", (handle,), is_final=True)
 
 
 def create_disconnection_barrier(context: Context, handle: int) -> Invoke | None:

@@ -121,12 +121,12 @@ def is_intercommunicator(context: Context, communicator: Communicator) -> bool:
     return bool(communicator.remote_members)
 
 
-@register_handler("Comm_get_parent")
+@register_handler("Comm_get_parent", is_cached=True)
 def get_parent(context: Context) -> int:
     return HANDLES["COMM_NULL"]
 
 
-@register_handler("Comm_compare")
+@register_handler("Comm_compare", is_cached=True)
 def compare_communicators(context: Context, first: Communicator, second: Communicator) -> int:
     if first is second:
         return context.integers["IDENT"]

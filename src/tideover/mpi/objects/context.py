@@ -6,7 +6,7 @@ a `Fatal`. After the first two it runs again with the same inputs, and with `Con
 """
 
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeVar
 
@@ -14,9 +14,12 @@ import msgspec
 
 from tideover.mpi.calls import Call, Callback, Scratch
 from tideover.mpi.interface.abi import HANDLE_KINDS, Abi, Binding, ErrorClass, get_abi
+from tideover.mpi.objects.pool import Pool, Pooled
 from tideover.mpi.objects.tables import Tables
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
+# The dependency of the calls that read the library's own state, such as its added error codes.
+LIBRARY_STATE = "library"
 
 
 class MpiError(Exception):
@@ -32,13 +35,20 @@ class Context:
     """Attributes:
     group_size: The number of consecutive ranks that share a node.
     records: The values of `steps.record_value`.
+    dependencies: What the outputs depend on. `get_object` adds each handle.
+    is_repeatable: Cleared if this call of a cached handler has an effect that a memo lacks.
+    reused_handle: That of the object that the call has added to the pool.
     """
 
     call: Call
     tables: Tables
+    pool: Pool
     rank_count: int
     group_size: int
     records: dict[str, int] = field(default_factory=dict)
+    dependencies: set[Hashable] = field(default_factory=set)
+    is_repeatable: bool = True
+    reused_handle: int = 0
 
     @property
     def abi(self) -> Abi:
@@ -74,6 +84,15 @@ class Context:
     def write_integers(self, address: int, values: Sequence[int], code: str = "i") -> None:
         if values:
             self.call.memory.write(address, pack_integers(values, code))
+
+    def add_pooled_object(self, kind: str, item: Pooled) -> int:
+        """Return the handle of `item`, which is the call's only new object."""
+        assert not self.reused_handle
+        handles = self.pool.add_object(self.call, kind, item)
+        self.dependencies.update(handles)
+        self.reused_handle = item.handle
+        self.is_repeatable &= bool(handles)
+        return item.handle
 
     def check_invoked_routine(self) -> None:
         """Raise the error of the previous stage's `Invoke`."""
@@ -121,7 +140,8 @@ def create_callback(
 
 class Handler(NamedTuple):
     """Attributes:
-    is_cached: The engine repeats the outputs, until the first input's handle is invalidated.
+    is_cached: The engine repeats the outputs for equal inputs, until one of the call's
+        `Context.dependencies` is invalidated. The handler reads no memory by itself.
     needs_init: The routine is invalid before MPI_Init and after MPI_Finalize.
     """
 

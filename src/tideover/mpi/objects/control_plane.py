@@ -11,9 +11,11 @@ from tideover.mpi.calls import (
     ControlPlane,
     DatatypeDescriptor,
     Fatal,
+    Input,
     Invoke,
     OperationDescriptor,
     Outcome,
+    PooledState,
 )
 from tideover.mpi.interface.abi import ErrorClass
 from tideover.mpi.interface.routines import ROUTINES, Routine
@@ -42,9 +44,11 @@ from tideover.mpi.objects.arguments import (
     clear_communicator_outputs,
     decode_inputs,
     find_datatype,
+    list_inputs,
     write_outputs,
 )
-from tideover.mpi.objects.context import HANDLERS, Context, Handler, MpiError
+from tideover.mpi.objects.context import HANDLERS, LIBRARY_STATE, Context, Handler, MpiError
+from tideover.mpi.objects.pool import Pool
 from tideover.mpi.objects.tables import (
     BRIDGE_CONTEXT,
     BRIDGE_HANDLE,
@@ -64,18 +68,18 @@ class RankControlPlane:
     def __init__(self, rank: int, rank_count: int, group_size: int) -> None:
         self._rank_count, self._group_size = rank_count, group_size
         self._tables = create_tables(rank, rank_count)
+        self._pool = Pool(self._tables)
 
     def _create_context(self, call: Call) -> Context:
-        return Context(call, self._tables, self._rank_count, self._group_size)
+        return Context(call, self._tables, self._pool, self._rank_count, self._group_size)
 
     def handle_call(self, call: Call) -> Outcome:
         context = self._create_context(call)
-        if (code := errors.find_handled_code(context)) is not None:
+        if call.stage and (code := errors.find_handled_code(context)) is not None:
             return code
-        if barriers.has_passed_final_barrier(context):
+        if call.stage and barriers.has_passed_final_barrier(context):
             return call.result
-        routine, handler = ROUTINES.get(call.name), HANDLERS.get(call.name)
-        handler = handler or HANDLERS.get(call.name.removesuffix("_c"))
+        routine, handler = ROUTINES.get(call.name), _find_handler(call.name)
         if routine is None or handler is None:
             return errors.refuse_call(context, f"MPI_{call.name}".encode())
         if handler.needs_init and not self._tables.is_active:
@@ -102,6 +106,20 @@ class RankControlPlane:
     def _report_inactive(self, call: Call) -> Fatal:
         time = "after MPI_Finalize" if self._tables.is_finalized else "before MPI_Init"
         return Fatal(f"Rank {call.rank} called MPI_{call.name} {time}.")
+
+    def list_inputs(self, name: str) -> list[Input] | None:
+        handler = _find_handler(name)
+        return list_inputs(ROUTINES[name]) if handler and handler.is_cached else None
+
+    def describe_group(self, handle: int) -> tuple[int, ...] | None:
+        group = self._tables.groups.get(handle)
+        return group.members if group and self._tables.is_active else None
+
+    def describe_state(self, handle: int) -> PooledState | None:
+        return self._pool.describe_state(handle) if self._tables.is_active else None
+
+    def set_state(self, handle: int, value: int) -> None:
+        self._pool.set_state(handle, value)
 
     def describe_communicator(self, handle: int) -> CommunicatorDescriptor | None:
         if handle == BRIDGE_HANDLE:
@@ -134,6 +152,11 @@ class RankControlPlane:
 
     def restore(self, data: bytes) -> None:
         self._tables = decode_tables(data)
+        self._pool.set_tables(self._tables)
+
+
+def _find_handler(name: str) -> Handler | None:
+    return HANDLERS.get(name) or HANDLERS.get(name.removesuffix("_c"))
 
 
 def _run_handler(context: Context, routine: Routine, handler: Handler) -> Outcome:
@@ -143,9 +166,9 @@ def _run_handler(context: Context, routine: Routine, handler: Handler) -> Outcom
     if isinstance(result, Invoke | Callback | Fatal):
         return result
     write_outputs(context, routine, result)
-    if not handler.is_cached:
-        return barriers.create_final_barrier(context, result) or 0
-    return Cached(sum(not (item.direction or item.is_hidden) for item in routine.parameters))
+    if handler.is_cached and context.is_repeatable:
+        return Cached(context.dependencies or {LIBRARY_STATE}, context.reused_handle)
+    return barriers.create_final_barrier(context, result) or 0
 
 
 def _find_owner(call: Call, routine: Routine) -> int:

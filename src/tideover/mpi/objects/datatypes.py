@@ -25,28 +25,31 @@ _MATCHING_TYPES = {
 }
 
 
-def add_datatype(context: Context, type_map: TypeMap, is_committed: bool = False) -> int:
+def add_datatype(
+    context: Context, type_map: TypeMap, is_committed: bool = False, *, is_pooled: bool = False
+) -> int:
     is_valid = all(
         abs(value) < 2**63 for value in (type_map.size, type_map.extent, *type_map.bounds)
     )
     check_argument(is_valid, "The datatype's size or bounds exceed 64 bits.")
     message = f"The datatype nests over {_MAX_DEPTH} levels."
     check_argument(type_map.depth <= _MAX_DEPTH, message, ErrorClass.TYPE)
-    handle = context.tables.allocate_handle("type")
+    if is_pooled:
+        return context.add_pooled_object("type", Datatype(0, type_map, is_committed))
+    handle, context.is_repeatable = context.tables.allocate_handle("type"), False
     context.tables.datatypes[handle] = Datatype(handle, type_map, is_committed)
     return handle
 
 
 def remove_datatype(context: Context, datatype: Datatype) -> None:
     attributes.discard_attributes(context, datatype)
-    del context.tables.datatypes[datatype.handle]
-    context.tables.release_handle("type", datatype.handle)
-    context.call.invalidate(datatype.handle)
+    context.pool.free_object(context.call, "type", datatype.handle)
 
 
 @register_handler("Type_commit")
 def commit_datatype(context: Context, datatype: Datatype) -> None:
     datatype.is_committed = True
+    context.call.update_state(datatype.handle)
 
 
 @register_handler("Type_free")
@@ -117,7 +120,7 @@ def get_envelope(context: Context, datatype: Datatype) -> list[int]:
     return [integer_count, address_count, *rest]
 
 
-@register_handler("Type_get_contents_c")
+@register_handler("Type_get_contents_c", is_cached=True)
 def get_large_contents(context: Context, datatype: Datatype, *lengths: int) -> list[Sequence[int]]:
     contents, old_types = _list_contents(datatype.type_map)
     error_class = ErrorClass.TYPE
@@ -129,7 +132,7 @@ def get_large_contents(context: Context, datatype: Datatype, *lengths: int) -> l
     return [contents.integers, contents.addresses, contents.large_counts, handles]
 
 
-@register_handler("Type_get_contents")
+@register_handler("Type_get_contents", is_cached=True)
 def get_contents(
     context: Context, datatype: Datatype, integer_count: int, address_count: int, type_count: int
 ) -> list[Sequence[int]]:
@@ -139,7 +142,7 @@ def get_contents(
     return [integers, addresses, handles]
 
 
-@register_handler("Type_match_size")
+@register_handler("Type_match_size", is_cached=True)
 def match_size(context: Context, type_class: int, size: int) -> int:
     classes = {context.integers[f"TYPECLASS_{key}"]: item for key, item in _MATCHING_TYPES.items()}
     names = classes.get(type_class, {})
@@ -148,7 +151,7 @@ def match_size(context: Context, type_class: int, size: int) -> int:
     return HANDLES["COMPLEX" if is_default_complex else names[size]]
 
 
-@register_handler("Type_get_value_index")
+@register_handler("Type_get_value_index", is_cached=True)
 def get_pair_type(context: Context, value_type: Datatype, index_type: Datatype) -> int:
     for name, (_, value_name, index_name) in PAIR_TYPES.items():
         if (HANDLES[value_name], HANDLES[index_name]) == (value_type.handle, index_type.handle):
@@ -160,24 +163,24 @@ def _get_byte_count(status: Status) -> int:
     return status[0] % 2**32 | status[1] % 2**32 >> 1 << 32
 
 
-@register_handler("Get_elements", "Get_elements_x")
+@register_handler("Get_elements", "Get_elements_x", is_cached=True)
 def get_element_count(context: Context, status: Status, datatype: Datatype) -> int:
     count = count_values(datatype.type_map, _get_byte_count(status))
     return UNDEFINED if count is None else count
 
 
-@register_handler("Status_set_elements", "Status_set_elements_x")
+@register_handler("Status_set_elements", "Status_set_elements_x", is_cached=True)
 def set_element_count(context: Context, status: Status, datatype: Datatype, count: int) -> Status:
     check_argument(count >= 0, f"The count {count} is negative.", ErrorClass.COUNT)
     byte_count = count_bytes(datatype.type_map, count)
     return byte_count, byte_count >> 32 << 1 | status[1] & 1
 
 
-@register_handler("Test_cancelled")
+@register_handler("Test_cancelled", is_cached=True)
 def is_cancelled(context: Context, status: Status) -> int:
     return status[1] & 1
 
 
-@register_handler("Status_set_cancelled")
+@register_handler("Status_set_cancelled", is_cached=True)
 def set_cancelled(context: Context, status: Status, flag: int) -> Status:
     return status[0], status[1] & ~1 | bool(flag)

@@ -3,7 +3,7 @@
 from tideover.mpi.calls import Callback, Fatal
 from tideover.mpi.interface.abi import HANDLES, STANDARD, ErrorClass
 from tideover.mpi.objects.attributes import delete_attributes
-from tideover.mpi.objects.context import Context, check_argument, register_handler
+from tideover.mpi.objects.context import LIBRARY_STATE, Context, check_argument, register_handler
 from tideover.mpi.objects.infos import create_info
 from tideover.mpi.objects.tables import Communicator, Operation
 
@@ -25,7 +25,7 @@ def initialize_threads(
     tables.thread_level = next((level for level in levels if level >= required_level), levels[-1])
     tables.allows_all_threads = tables.thread_level == levels[-1]
     tables.main_thread, tables.application_index = thread, application_index
-    context.call.invalidate(0)
+    context.call.invalidate(LIBRARY_STATE)
     return tables.thread_level
 
 
@@ -36,8 +36,6 @@ def finalize(context: Context) -> Callback | None:
     if callback := delete_attributes(context, *owners):
         return callback
     context.tables.is_finalized = True
-    for handle in (0, *communicators):
-        context.call.invalidate(handle)
     return None
 
 
@@ -56,7 +54,7 @@ def get_thread_level(context: Context) -> int | None:
     return context.tables.thread_level
 
 
-@register_handler("Is_thread_main")
+@register_handler("Is_thread_main", is_cached=True)
 def is_main_thread(context: Context, thread: int) -> bool:
     return thread == context.tables.main_thread
 
@@ -71,7 +69,7 @@ def get_version(context: Context) -> tuple[int, int]:
     return context.integers["VERSION"], context.integers["SUBVERSION"]
 
 
-@register_handler("Abi_get_version", needs_init=False)
+@register_handler("Abi_get_version", is_cached=True, needs_init=False)
 def get_standard_abi_version(context: Context) -> tuple[int, int]:
     return (1, 0) if context.abi is STANDARD else (-1, -1)
 
@@ -82,26 +80,24 @@ def get_integer_sizes(context: Context) -> int:
     return create_info(context, dict.fromkeys(keys, b"8"))
 
 
-@register_handler("Get_library_version", needs_init=False)
+@register_handler("Get_library_version", is_cached=True, needs_init=False)
 def get_library_version(context: Context) -> tuple[bytes, int]:
     text = f"tideover, with the ABI of {context.abi.sonames[0]}".encode()
     return text, len(text)
 
 
-@register_handler("Get_processor_name")
+@register_handler("Get_processor_name", is_cached=True)
 def get_processor_name(context: Context) -> tuple[bytes, int]:
     """The name is that of the rank's group, since its host can change."""
     name = f"group-{context.call.rank // context.group_size}".encode()
     return name, len(name)
 
 
-@register_handler("Op_create")
+@register_handler("Op_create", is_cached=True)
 def create_operation(context: Context, function: int, is_commutative: int, adapter: int) -> int:
     check_argument(function, "The function is a null pointer.")
-    handle = context.tables.allocate_handle("op")
-    operation = Operation(handle, context.is_true(is_commutative), function, adapter)
-    context.tables.operations[handle] = operation
-    return handle
+    operation = Operation(0, context.is_true(is_commutative), function, adapter)
+    return context.add_pooled_object("op", operation)
 
 
 @register_handler("Op_commutative", is_cached=True)
@@ -113,9 +109,7 @@ def is_commutative(context: Context, operation: Operation) -> bool:
 @register_handler("Op_free")
 def free_operation(context: Context, operation: Operation) -> int:
     check_argument(operation.function, "A predefined operation cannot be freed.", ErrorClass.OP)
-    del context.tables.operations[operation.handle]
-    context.tables.release_handle("op", operation.handle)
-    context.call.invalidate(operation.handle)
+    context.pool.free_object(context.call, "op", operation.handle)
     return HANDLES["OP_NULL"]
 
 

@@ -8,6 +8,7 @@ from tideover.mpi.interface.abi import (
     list_error_classes,
 )
 from tideover.mpi.objects.context import (
+    LIBRARY_STATE,
     Context,
     MpiError,
     check_argument,
@@ -148,20 +149,27 @@ def set_error_handler(context: Context, owner: Owner, handler: ErrorHandler) -> 
         context.tables.file_error_handler = handler.handle
     if isinstance(owner, Communicator | Window):
         owner.is_handler_unset = False
+        context.call.invalidate((owner.handle, "error handler"))
     retain_error_handler(context.tables, handler.handle)
     release_error_handler(context.tables, previous_handle)
 
 
 @register_handler(
-    "Comm_get_errhandler", "File_get_errhandler", "Win_get_errhandler", "Errhandler_get"
+    *("Comm_get_errhandler", "File_get_errhandler", "Win_get_errhandler", "Errhandler_get"),
+    is_cached=True,
 )
 def get_error_handler(context: Context, owner: Owner) -> int:
-    return retain_error_handler(context.tables, _get_handler_handle(context.tables, owner))
+    """The reference count of a predefined handler has no effect."""
+    handle = _get_handler_handle(context.tables, owner)
+    is_predefined = not context.tables.error_handlers[handle].function
+    context.is_repeatable = is_predefined and isinstance(owner, Communicator | Window)
+    context.dependencies.add((context.call.arguments[0], "error handler"))
+    return retain_error_handler(context.tables, handle)
 
 
-@register_handler("Errhandler_free", needs_init=False)
+@register_handler("Errhandler_free", is_cached=True, needs_init=False)
 def free_error_handler(context: Context, handler: ErrorHandler) -> int:
-    tables = context.tables
+    tables, context.is_repeatable = context.tables, not handler.function
     owners: list[Owner] = [None, *tables.communicators.values(), *tables.files.values()]
     owners += tables.windows.values()
     user_count = sum(_get_handler_handle(tables, item) == handler.handle for item in owners)
@@ -190,7 +198,7 @@ def _describe_code(context: Context, code: int) -> bytes:
     return f"MPI_{name}{f' in {message}' if message else ''}".encode()
 
 
-@register_handler("Error_class", needs_init=False)
+@register_handler("Error_class", is_cached=True, needs_init=False)
 def get_error_class(context: Context, code: int) -> int | None:
     error_class = _find_class(context, code)
     check_argument(error_class is not None, f"The error code {code} is unknown.")
@@ -217,13 +225,8 @@ def _get_user_error(context: Context, code: int) -> UserError:
 def _add_user_error(context: Context, error_class: int | None) -> int:
     code = get_last_used_code(context) + 1
     context.tables.user_errors[code] = UserError(code if error_class is None else error_class)
-    _invalidate_last_used_code(context)
+    context.call.invalidate(LIBRARY_STATE)
     return code
-
-
-def _invalidate_last_used_code(context: Context) -> None:
-    for handle in context.tables.communicators:
-        context.call.invalidate(handle)
 
 
 @register_handler("Add_error_class", needs_init=False)
@@ -258,4 +261,4 @@ def remove_user_error(context: Context, code: int) -> None:
     check_argument(code_count <= 1, f"The error class {code} still has codes.", ErrorClass.OTHER)
     check_argument(not user_errors[code].text, f"{code} still has a string.", ErrorClass.OTHER)
     del user_errors[code]
-    _invalidate_last_used_code(context)
+    context.call.invalidate(LIBRARY_STATE)

@@ -15,9 +15,7 @@ from tideover.mpi.objects.tables import Communicator, Group
 def create_group(context: Context, members: Iterable[int]) -> int:
     if not (members := tuple(members)):
         return HANDLES["GROUP_EMPTY"]
-    handle = context.tables.allocate_handle("group")
-    context.tables.groups[handle] = Group(handle, members)
-    return handle
+    return context.add_pooled_object("group", Group(0, members))
 
 
 def compare_members(context: Context, first: Sequence[int], second: Sequence[int]) -> int:
@@ -30,7 +28,7 @@ def check_ranks(ranks: Iterable[int], size: int) -> None:
         check_argument(0 <= rank < size, f"Rank {rank} is not in 0 to {size - 1}.", ErrorClass.RANK)
 
 
-@register_handler("Comm_group")
+@register_handler("Comm_group", is_cached=True)
 def get_communicator_group(context: Context, communicator: Communicator) -> int:
     return create_group(context, communicator.members)
 
@@ -38,23 +36,22 @@ def get_communicator_group(context: Context, communicator: Communicator) -> int:
 @register_handler("Group_free")
 def free_group(context: Context, group: Group) -> int:
     if group.handle != HANDLES["GROUP_EMPTY"]:
-        del context.tables.groups[group.handle]
-        context.tables.release_handle("group", group.handle)
+        context.pool.free_object(context.call, "group", group.handle)
     return HANDLES["GROUP_NULL"]
 
 
-@register_handler("Group_size")
+@register_handler("Group_size", is_cached=True)
 def get_group_size(context: Context, group: Group) -> int:
     return len(group.members)
 
 
-@register_handler("Group_rank")
+@register_handler("Group_rank", is_cached=True)
 def get_group_rank(context: Context, group: Group) -> int:
     rank = context.call.rank
     return group.members.index(rank) if rank in group.members else UNDEFINED
 
 
-@register_handler("Group_compare")
+@register_handler("Group_compare", is_cached=True)
 def compare_groups(context: Context, first: Group, second: Group) -> int:
     return compare_members(context, first.members, second.members)
 
@@ -71,7 +68,7 @@ def translate_ranks(
     ]
 
 
-@register_handler("Group_incl", "Group_excl")
+@register_handler("Group_incl", "Group_excl", is_cached=True)
 def select_ranks(context: Context, group: Group, count: int, ranks: Sequence[int]) -> int:
     check_ranks(ranks, len(group.members))
     selected = set(ranks)
@@ -93,12 +90,12 @@ def select_ranges(context: Context, group: Group, count: int, address: int) -> i
     return select_ranks(context, group, len(ranks), ranks)
 
 
-@register_handler("Group_union")
+@register_handler("Group_union", is_cached=True)
 def create_union(context: Context, first: Group, second: Group) -> int:
     return create_group(context, dict.fromkeys(first.members + second.members))
 
 
-@register_handler("Group_intersection", "Group_difference")
+@register_handler("Group_intersection", "Group_difference", is_cached=True)
 def filter_group(context: Context, first: Group, second: Group) -> int:
     others, keeps_common = set(second.members), context.call.name == "Group_intersection"
     return create_group(

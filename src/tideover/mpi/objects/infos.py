@@ -28,6 +28,7 @@ def free_info(context: Context, info: Info) -> int:
     check_argument(not is_predefined, "MPI_INFO_ENV cannot be freed.", ErrorClass.INFO)
     del context.tables.infos[info.handle]
     context.tables.release_handle("info", info.handle)
+    context.call.invalidate(info.handle)
     return HANDLES["INFO_NULL"]
 
 
@@ -53,6 +54,7 @@ def set_entry(context: Context, info: Info, key: bytes, value: bytes) -> None:
     _check_length(context, key, "MAX_INFO_KEY", ErrorClass.INFO_KEY)
     _check_length(context, value, "MAX_INFO_VAL", ErrorClass.INFO_VALUE)
     info.entries[_trim_string(context, key)] = _trim_string(context, value)
+    context.call.invalidate(info.handle)
 
 
 @register_handler("Info_delete", needs_init=False)
@@ -60,16 +62,17 @@ def delete_entry(context: Context, info: Info, key: bytes) -> None:
     is_present = _find_value(context, info, key) is not None
     check_argument(is_present, f"The info object has no key {key!r}.", ErrorClass.INFO_NOKEY)
     del info.entries[_trim_string(context, key)]
+    context.call.invalidate(info.handle)
 
 
-@register_handler("Info_get", needs_init=False)
+@register_handler("Info_get", is_cached=True, needs_init=False)
 def get_value(context: Context, info: Info, key: bytes, length: int) -> tuple[bytes | None, bool]:
     check_argument(length >= 0, f"The length {length} is negative.")
     value = _find_value(context, info, key)
     return (None, False) if value is None else (value[:length], True)
 
 
-@register_handler("Info_get_string", needs_init=False)
+@register_handler("Info_get_string", is_cached=True, needs_init=False)
 def get_string(
     context: Context, info: Info, key: bytes, size: int
 ) -> tuple[int | None, bytes | None, bool]:
@@ -81,18 +84,18 @@ def get_string(
     return len(value) + null_size, value[: size - null_size] if size else None, True
 
 
-@register_handler("Info_get_valuelen", needs_init=False)
+@register_handler("Info_get_valuelen", is_cached=True, needs_init=False)
 def get_value_length(context: Context, info: Info, key: bytes) -> tuple[int | None, bool]:
     value = _find_value(context, info, key)
     return (None, False) if value is None else (len(value), True)
 
 
-@register_handler("Info_get_nkeys", needs_init=False)
+@register_handler("Info_get_nkeys", is_cached=True, needs_init=False)
 def count_keys(context: Context, info: Info) -> int:
     return len(info.entries)
 
 
-@register_handler("Info_get_nthkey", needs_init=False)
+@register_handler("Info_get_nthkey", is_cached=True, needs_init=False)
 def get_key(context: Context, info: Info, index: int) -> bytes:
     is_valid = 0 <= index < len(info.entries)
     check_argument(is_valid, f"The info object has no key number {index}.")

@@ -44,7 +44,7 @@ def get_remote_size(context: Context, communicator: Communicator) -> int:
     return len(_get_remote_members(communicator))
 
 
-@register_handler("Comm_remote_group")
+@register_handler("Comm_remote_group", is_cached=True)
 def get_remote_group(context: Context, communicator: Communicator) -> int:
     return create_group(context, _get_remote_members(communicator))
 

@@ -206,6 +206,14 @@ class UserError(Struct):
     text: bytes = b""
 
 
+class PoolEntry(Struct, array_like=True):
+    """`digest` is that of the object's value at its creation. See `pool.py`."""
+
+    kind: str
+    digest: bytes
+    size: int
+
+
 class Tables(Struct, omit_defaults=True):
     """Attributes:
     thread_level: None before MPI_Init.
@@ -214,6 +222,7 @@ class Tables(Struct, omit_defaults=True):
     datatypes: A predefined one is added at its first use.
     file_error_handler: That of MPI_FILE_NULL, which a new file inherits.
     error_messages: Those of the latest error codes.
+    pool: By handle, the oldest first.
     has_barriers: Routines end with the barriers of `barriers.py`, leaders use
         `PEER_BRIDGE_BIT`, and collective transfers of files have further steps. All ranks must
         agree, so it stays False in the images of an earlier release, in which some ranks may be
@@ -242,6 +251,7 @@ class Tables(Struct, omit_defaults=True):
     error_count: int = 0
     handle_counts: dict[str, int] = {}
     free_handles: dict[str, list[int]] = {}
+    pool: dict[int, PoolEntry] = {}
     has_barriers: bool = False
 
     @property

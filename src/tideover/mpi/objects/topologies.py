@@ -42,7 +42,9 @@ def describe_communicator(communicator: Communicator) -> CommunicatorDescriptor:
         return CommunicatorDescriptor(
             communicator.context, communicator.members, remote_members=communicator.remote_members
         )
+    axes: tuple[tuple[int, bool], ...] = ()
     if isinstance(topology, Grid):
+        axes = tuple(zip(topology.dimensions, topology.periods, strict=True))
         sources = destinations = tuple(
             _shift_rank(topology, rank, axis, distance)
             for axis in range(len(topology.dimensions))
@@ -55,7 +57,7 @@ def describe_communicator(communicator: Communicator) -> CommunicatorDescriptor:
     # In a grid, what a rank sends downwards arrives from above.
     order = tuple(index ^ isinstance(topology, Grid) for index in range(len(sources)))
     return CommunicatorDescriptor(
-        communicator.context, communicator.members, sources, destinations, order
+        communicator.context, communicator.members, sources, destinations, order, axes=axes
     )
 
 
@@ -72,17 +74,19 @@ def get_topology_type(context: Context, communicator: Communicator) -> int:
     return UNDEFINED if topology is None else context.integers[_CONSTANT_NAMES[type(topology)]]
 
 
-@register_handler("Count_neighbors", needs_init=False)
+@register_handler("Count_neighbors", is_cached=True, needs_init=False)
 def count_neighbors(context: Context, handle: int) -> tuple[int, int, int]:
     """Return the size, the indegree and the outdegree, which are 0 for an invalid `handle`."""
     if handle not in context.tables.communicators:
+        context.is_repeatable = False
         return 0, 0, 0
+    context.dependencies.add(handle)
     descriptor = describe_communicator(context.tables.communicators[handle])
     size = len(descriptor.remote_members or descriptor.members)
     return size, len(descriptor.sources or ()), len(descriptor.destinations)
 
 
-@register_handler("Dims_create")
+@register_handler("Dims_create", is_cached=True)
 def create_dimensions(
     context: Context, rank_count: int, dimension_count: int, dimensions: Integers
 ) -> list[int]:
@@ -149,7 +153,7 @@ def create_grid(
     return create_communicator(context, parent, members, grid)
 
 
-@register_handler("Cart_map")
+@register_handler("Cart_map", is_cached=True)
 def map_grid(
     context: Context, parent: Communicator, count: int, dimensions: Integers, periods: Integers
 ) -> int:
@@ -162,7 +166,7 @@ def count_dimensions(context: Context, communicator: Communicator) -> int:
     return len(_get_topology(communicator, Grid).dimensions)
 
 
-@register_handler("Cart_get")
+@register_handler("Cart_get", is_cached=True)
 def get_grid(context: Context, communicator: Communicator, length: int) -> list[Integers]:
     grid = _get_topology(communicator, Grid)
     coordinates = get_coordinates(context, communicator, communicator.rank, length)
@@ -252,7 +256,7 @@ def get_graph_size(context: Context, communicator: Communicator) -> tuple[int, i
     return len(graph.end_indices), len(graph.edges)
 
 
-@register_handler("Graph_get")
+@register_handler("Graph_get", is_cached=True)
 def get_graph(
     context: Context, communicator: Communicator, index_count: int, edge_count: int
 ) -> tuple[Integers, Integers]:
@@ -266,7 +270,7 @@ def count_graph_neighbors(context: Context, communicator: Communicator, rank: in
     return len(_list_graph_neighbors(_get_topology(communicator, Graph), rank))
 
 
-@register_handler("Graph_neighbors")
+@register_handler("Graph_neighbors", is_cached=True)
 def get_graph_neighbors(
     context: Context, communicator: Communicator, rank: int, length: int
 ) -> Integers:
@@ -368,7 +372,7 @@ def count_distributed_neighbors(
     return len(graph.sources), len(graph.destinations), graph.is_weighted
 
 
-@register_handler("Dist_graph_neighbors")
+@register_handler("Dist_graph_neighbors", is_cached=True)
 def get_distributed_neighbors(
     context: Context,
     communicator: Communicator,
@@ -379,10 +383,10 @@ def get_distributed_neighbors(
 ) -> tuple[Integers, Integers]:
     graph = _get_topology(communicator, DistributedGraph)
     _check_array_length(min(indegree, outdegree), 0)
-    for address, weights in (
-        (source_weights_address, graph.source_weights[:indegree]),
-        (destination_weights_address, graph.destination_weights[:outdegree]),
+    for index, address, weights in (
+        (3, source_weights_address, graph.source_weights[:indegree]),
+        (6, destination_weights_address, graph.destination_weights[:outdegree]),
     ):
-        if address != UNWEIGHTED:
-            context.write_integers(address, weights)
+        if weights and address != UNWEIGHTED:
+            context.call.write_output(index, pack_integers(weights))
     return graph.sources[:indegree], graph.destinations[:outdegree]

@@ -69,21 +69,21 @@ def _add_derived(
         contents = Contents(combiner, (*leading, *counts, *trailing), tuple(addresses))
     if old_type and not (type_map.children and type_map.children[0] is old_type.type_map):
         contents = replace(contents, old_type=old_type.type_map)
-    return add_datatype(context, replace(type_map, contents=contents))
+    return add_datatype(context, replace(type_map, contents=contents), is_pooled=True)
 
 
 def _is_in_bytes(context: Context) -> bool:
     return "_h" in context.call.name
 
 
-@register_handler("Type_contiguous")
+@register_handler("Type_contiguous", is_cached=True)
 def create_contiguous(context: Context, count: int, old_type: Datatype) -> int:
     item = old_type.type_map
     type_map = _create_map(context, [(0, 1, item)], ((count, item.extent),))
     return _add_derived(context, type_map, "CONTIGUOUS", old_type, [count])
 
 
-@register_handler("Type_vector", "Type_create_hvector", "Type_hvector")
+@register_handler("Type_vector", "Type_create_hvector", "Type_hvector", is_cached=True)
 def create_vector(
     context: Context, count: int, length: int, stride: int, old_type: Datatype
 ) -> int:
@@ -112,14 +112,14 @@ def _add_indexed(
     return _add_derived(context, type_map, combiner, old_type, [*counts, *displacements])
 
 
-@register_handler("Type_indexed", "Type_create_hindexed", "Type_hindexed")
+@register_handler("Type_indexed", "Type_create_hindexed", "Type_hindexed", is_cached=True)
 def create_indexed(
     context: Context, count: int, lengths: Integers, displacements: Integers, old_type: Datatype
 ) -> int:
     return _add_indexed(context, "INDEXED", [count, *lengths], lengths, displacements, old_type)
 
 
-@register_handler("Type_create_indexed_block", "Type_create_hindexed_block")
+@register_handler("Type_create_indexed_block", "Type_create_hindexed_block", is_cached=True)
 def create_indexed_block(
     context: Context, count: int, length: int, displacements: Integers, old_type: Datatype
 ) -> int:
@@ -127,7 +127,7 @@ def create_indexed_block(
     return _add_indexed(context, "INDEXED_BLOCK", [count, length], lengths, displacements, old_type)
 
 
-@register_handler("Type_create_struct", "Type_struct")
+@register_handler("Type_create_struct", "Type_struct", is_cached=True)
 def create_struct(
     context: Context,
     count: int,
@@ -146,7 +146,7 @@ def create_struct(
     return _add_derived(context, type_map, "STRUCT", None, [count, *lengths], displacements)
 
 
-@register_handler("Type_create_resized")
+@register_handler("Type_create_resized", is_cached=True)
 def create_resized(context: Context, old_type: Datatype, lower_bound: int, extent: int) -> int:
     type_map = resize_map(_copy_map(old_type), lower_bound, extent)
     return _add_derived(context, type_map, "RESIZED", old_type, [], [lower_bound, extent])
@@ -175,7 +175,7 @@ def _list_axes(context: Context, dimension_count: int, order: int) -> range:
     return range(dimension_count)[:: -1 if order == orders[0] else 1]
 
 
-@register_handler("Type_create_subarray")
+@register_handler("Type_create_subarray", is_cached=True)
 def create_subarray(
     context: Context,
     dimension_count: int,
@@ -216,7 +216,7 @@ def _get_block_length(
     return argument
 
 
-@register_handler("Type_create_darray")
+@register_handler("Type_create_darray", is_cached=True)
 def create_distributed_array(
     context: Context,
     rank_count: int,
@@ -256,7 +256,9 @@ def create_distributed_array(
     return _add_derived(context, type_map, "DARRAY", old_type, sizes, (), outer)
 
 
-@register_handler("Type_create_f90_integer", "Type_create_f90_real", "Type_create_f90_complex")
+@register_handler(
+    "Type_create_f90_integer", "Type_create_f90_real", "Type_create_f90_complex", is_cached=True
+)
 def create_f90_type(context: Context, *limits: int) -> int:
     """`limits` are the precision, except for an integer, and the exponent range."""
     type_class = context.call.name.rpartition("_")[2].upper()
@@ -279,7 +281,7 @@ def create_f90_type(context: Context, *limits: int) -> int:
     return handle
 
 
-@register_handler("Create_section_type")
+@register_handler("Create_section_type", is_cached=True)
 def create_section_type(
     context: Context, length: int, axes: Integers, item_size: int, count: int, old_type: Datatype
 ) -> int:
@@ -301,4 +303,4 @@ def create_section_type(
         whole_count, count = divmod(count, math.prod(size for size, _ in inner_axes))
         blocks.append((offset, 1, create_map([(0, 1, item)], ((whole_count, stride), *inner_axes))))
         offset += whole_count * stride
-    return add_datatype(context, create_map(blocks), is_committed=True)
+    return add_datatype(context, create_map(blocks), is_committed=True, is_pooled=True)

@@ -196,7 +196,7 @@ def free_window(context: Context, window: Window, adapter: int) -> int | Invoke 
     return run_steps(context, _release_window(context, window))
 
 
-@register_handler("Win_shared_query")
+@register_handler("Win_shared_query", is_cached=True)
 def query_part(context: Context, window: Window, rank: int) -> tuple[int, int, int]:
     """A rank can load from another rank's part only in a window of MPI_Win_allocate_shared."""
     check_argument(window.flavor != "DYNAMIC", "The window is dynamic.", ErrorClass.RMA_FLAVOR)
@@ -230,7 +230,7 @@ def begin_epoch(context: Context, group: Group, assertion: int, window: Window) 
     return Invoke(f"{context.call.name}_ranks", arguments, scratch, encode_state())
 
 
-@register_handler("Win_get_group")
+@register_handler("Win_get_group", is_cached=True)
 def get_group(context: Context, window: Window) -> int:
     return create_group(context, _get_communicator(context, window).members)
 
@@ -238,6 +238,7 @@ def get_group(context: Context, window: Window) -> int:
 @register_handler("Win_set_info")
 def set_hints(context: Context, window: Window, info: Info | None) -> None:
     window.hints |= info.entries if info else {}
+    context.call.invalidate(window.handle)
 
 
 @register_handler("Win_get_info")
