@@ -1,6 +1,8 @@
 """No variable's value makes the job discard a file, miss an input or fail at a resume."""
 
+import os
 import shutil
+import sys
 import tempfile
 from pathlib import Path
 
@@ -136,15 +138,7 @@ def test_argument_leads_to_the_hosts_shared_memory(job, staged_directory):
     assert job.read_output() == {"result": b"staged"}
 
 
-@pytest.mark.parametrize(
-    "has_file",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, reason="FILE-303: with files it is a link")
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_file", [False, True])
 def test_scratch_directory_in_shared_memory_is_a_directory(job, staged_directory, has_file):
     (staged_directory / "inner").mkdir()
     if not has_file:
@@ -155,10 +149,51 @@ def test_scratch_directory_in_shared_memory_is_a_directory(job, staged_directory
     assert job.read_output().get("copy/inner/a") == b"\n"
 
 
-@pytest.mark.xfail(strict=True, reason="FILE-201: a path that only a file names is the ranks' own")
-def test_path_in_a_file_leads_to_the_hosts_shared_memory(job, staged_directory):
-    (job.directory / "paths").write_text(str(staged_directory / "input"))
-    job.start(*OPTIONS, "sh", "-ec", "cp $(cat paths) result")
+def test_directory_in_shared_memory_can_be_moved_and_removed(job, staged_directory):
+    old, new = staged_directory, f"{staged_directory}.new"
+    (old / "inner").mkdir()
+    script = f"""
+        exec 4>result; cd {old}/inner; (cd $OLDPWD; {WAIT_FOR_INBOX})
+        ls -d ../../{old.name} >&4; cat ../input >&4; rmdir {old} || echo kept >&4
+        mv {old} {new}; env pwd -P >&4; find {new} -type f >&4
+        rm -r {new}; test ! -e {old}; mkdir {new}
+    """
+    stop_and_resume(job, script, {}, {})
+    expected = f"../../{old.name}\nstagedkept\n{new}/inner\n{new}/input\n"
+    assert job.read_output() == {"result": expected.encode()}
+
+
+@pytest.fixture
+def staged_file():
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
+        Path(file.name).write_text("staged")
+        yield Path(file.name)
+
+
+def test_file_in_shared_memory_is_no_link_and_can_be_replaced(job, staged_file):
+    script = f"{WAIT_FOR_INBOX}; test ! -L {staged_file}; cp {staged_file} result"
+    script += f"; echo >/dev/shm/new; mv /dev/shm/new {staged_file}; cat {staged_file} >>result"
+    stop_and_resume(job, script, {}, {})
+    assert job.read_output() == {"result": b"staged\n"}
+
+
+def test_path_in_a_file_leads_to_the_hosts_shared_memory(job, staged_directory, staged_file):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as empty_directory:
+        paths = f"{staged_directory} {staged_file} {empty_directory}"
+        (job.directory / "paths").write_text(paths)
+        script = f"set -- $(cat paths); {WAIT_FOR_INBOX}; cp -r $1 copy; cat $2 >$3/a; cp $3/a ."
+        stop_and_resume(job, script, {}, {})
+    assert job.read_output() == {"copy/input": b"staged", "a": b"staged"}
+
+
+@pytest.mark.parametrize("flags", [os.O_CREAT, os.O_CREAT | os.O_EXCL])
+def test_segment_of_another_program_is_not_the_ranks(job, staged_file, flags):
+    source = f"""if True:
+        import os, _posixshmem
+        descriptor = _posixshmem.shm_open("{staged_file.name}", os.O_RDWR | {flags}, 0o600)
+        assert os.fstat(descriptor).st_size == 0
+    """
+    job.start(*OPTIONS, sys.executable, "-c", source)
     job.finish()
 
 

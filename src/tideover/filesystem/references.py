@@ -34,6 +34,8 @@ CALL_RECORD = struct.Struct("<IIQQ")  # A `FileCall`. The reply is a boolean.
 INTERRUPT_IOCTL = 3 << 30 | CALL_RECORD.size << 16 | 0x7704  # _IOWR('w', 4, CALL_RECORD)
 # The file server's tree, without the mounts that cover parts of it.
 UNCOVERED_ROOT = "/dev/tideover/root"
+# The ranks' own tmpfs. Some entries are mounts of those that the file server has at the same path.
+SHARED_MEMORY_PREFIX = b"/dev/shm/"
 _FLOCK = struct.Struct("hhqqi4x")
 
 
@@ -49,7 +51,9 @@ class FileReference(msgspec.Struct, frozen=True, array_like=True):
     ancestors: tuple[int, ...] = ()
 
     def get_mount_path(self) -> bytes:
-        """Return the prefix of `path` at which the tree's root is mounted."""
+        """Return the prefix of `path` above the outermost directory that `..` reaches."""
+        if self.path.startswith(SHARED_MEMORY_PREFIX):
+            return SHARED_MEMORY_PREFIX[:-1]
         root = os.fsencode(UNCOVERED_ROOT)
         return root if self.path.startswith(root + b"/") else b""
 

@@ -134,7 +134,7 @@ class RankTrees:
         """Pass on what the ranks have left, once no process runs."""
         for streams in self.streams:
             streams.end_line()
-        move_temporary_files(self._settings.files)
+        move_temporary_files()
 
     def restore(self, reader: GroupReader, request_pages: PageRequest | None) -> None:
         """Recreate the trees of a checkpoint. They stay frozen."""

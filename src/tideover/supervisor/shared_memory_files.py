@@ -7,7 +7,13 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from tideover.filesystem.settings import SHARED_MEMORY_DIRECTORY, FileServerSettings
-from tideover.sandbox.settings import RUNTIME_DIRECTORY
+from tideover.sandbox.settings import RUNTIME_DIRECTORY, is_below_any
+from tideover.tracing.shared_memory_mounts import (
+    create_mount_point,
+    list_own_entries,
+    mount_entry,
+    prepare_served_path,
+)
 
 # Part of the image, since a later node may have other variables. The paths are separated by NUL.
 _DIRECTORY_LIST_PATH = Path(RUNTIME_DIRECTORY, "shared-memory-directories")
@@ -15,59 +21,59 @@ _ENTRY_NAME = re.compile(rf"{SHARED_MEMORY_DIRECTORY}/+([\w.+@-]+)")
 
 
 def link_host_entries(settings: FileServerSettings, texts: Iterable[str]) -> None:
-    """Before the launch, link the host's entries that the arguments and variables `texts` name.
+    """Before the launch, add the host's entries. `texts` are the arguments and the variables.
 
-    The others are other programs' segments, unless /dev/shm itself is the temporary directory.
+    A tree without files is created in the tmpfs, which is faster than the file server. A file that
+    no text names is probably another program's segment, and gets a link, which costs no request.
     """
-    host_directory = settings.uncovered_root + SHARED_MEMORY_DIRECTORY
     directories = settings.shared_memory_directories
     names = {name for text in (*texts, *directories) for name in _ENTRY_NAME.findall(text)}
-    other_names = os.listdir(host_directory) if SHARED_MEMORY_DIRECTORY in directories else ()
-    for name in sorted(names.union(other_names) - {".", ".."}):
-        if os.path.lexists(target := os.path.join(host_directory, name)):
-            path = os.path.join(SHARED_MEMORY_DIRECTORY, name)
-            # `cp -r`, `tar` and `rmtree` do not follow a link. Other programs' trees may vanish.
-            if name in names and _has_only_directories(target):
-                shutil.copytree(target, path)
-            else:
-                os.symlink(target, path)
+    with os.scandir(settings.uncovered_root + SHARED_MEMORY_DIRECTORY) as iterator:
+        entries = list(iterator)
+    for entry in entries:
+        path, is_named = os.path.join(SHARED_MEMORY_DIRECTORY, entry.name), entry.name in names
+        if entry.is_symlink() or not (is_named or entry.is_dir()):
+            os.symlink(entry.path, path)
+        elif is_named and list_empty_tree(entry.path):
+            shutil.copytree(entry.path, path)
+        elif not is_named and path in settings.empty_directories:
+            for item in settings.empty_directories:
+                if is_below_any(item, {path}):
+                    os.mkdir(item)
+        else:
+            create_mount_point(os.fsencode(entry.path), os.fsencode(path))
+            mount_entry(os.fsencode(entry.path), os.fsencode(path))
     if directories:
         _DIRECTORY_LIST_PATH.write_bytes(b"\0".join(map(os.fsencode, directories)))
 
 
-def _has_only_directories(path: str) -> bool:
+def list_empty_tree(path: str) -> list[str]:
+    """Return `path` and the directories below it, parents first, or none if the tree has a file."""
+    paths = [path]
     try:
-        return not os.path.islink(path) and all(
-            _has_only_directories(os.path.join(path, name)) for name in os.listdir(path)
-        )
+        for directory in paths:
+            with os.scandir(directory) as entries:
+                for entry in entries:
+                    if not entry.is_dir(follow_symlinks=False):
+                        return []
+                    paths.append(entry.path)
     except OSError:  # It is a file, or another user's directory.
-        return False
+        return []
+    return paths
 
 
-def move_temporary_files(settings: FileServerSettings) -> None:
+def move_temporary_files() -> None:
     """After the last process, give the file server the files of temporary directories in tmpfs."""
     if not _DIRECTORY_LIST_PATH.exists():
         return
-    directories = map(os.fsdecode, _DIRECTORY_LIST_PATH.read_bytes().split(b"\0"))
-    for directory in directories:
-        if os.path.realpath(directory) != directory:  # It leads to the file server already.
+    device = os.stat(SHARED_MEMORY_DIRECTORY).st_dev
+    for directory in _DIRECTORY_LIST_PATH.read_bytes().split(b"\0"):
+        is_own = os.path.realpath(directory) == directory and os.path.isdir(directory)
+        if not is_own or os.stat(directory).st_dev != device:  # The file server has it already.
             continue
-        for parent, _, names in os.walk(directory):
-            for path in (Path(parent, name) for name in names):
-                if path.is_file() and not path.is_symlink():
-                    _move_file(path, Path(settings.uncovered_root + str(path)))
+        for path in list_own_entries(directory):
+            if os.path.isfile(path):
+                os.chmod(path, 0o600)
+                shutil.copyfile(path, prepare_served_path(path))
+                os.unlink(path)
     _DIRECTORY_LIST_PATH.unlink()
-
-
-def _move_file(path: Path, target: Path) -> None:
-    """The program may have replaced the link to a file or a directory of the host's."""
-    for ancestor in reversed(target.parents):
-        if ancestor.is_symlink() or ancestor.is_file():
-            ancestor.unlink()
-    target.parent.mkdir(parents=True, exist_ok=True)
-    if target.is_dir() and not target.is_symlink():
-        shutil.rmtree(target)
-    target.unlink(missing_ok=True)
-    path.chmod(0o600)
-    shutil.copyfile(path, target)
-    path.unlink()

@@ -10,8 +10,10 @@ import os
 import stat
 
 from tideover.errors import ProgramError
+from tideover.filesystem.kernel_protocol import RENAME_EXCHANGE
 from tideover.filesystem.layout import BYTECODE_DIRECTORY_NAME
 from tideover.filesystem.namespace import describe_outside_write
+from tideover.filesystem.references import SHARED_MEMORY_PREFIX
 from tideover.filesystem.references import UNCOVERED_ROOT as UNCOVERED_ROOT
 from tideover.support.libc import (
     PAGE_SIZE,
@@ -22,6 +24,7 @@ from tideover.support.libc import (
     read_memory,
     write_memory,
 )
+from tideover.tracing import shared_memory_mounts
 from tideover.tracing.arch import RED_ZONE_BYTES, Registers
 from tideover.tracing.tracee import RepeatedCall
 
@@ -40,6 +43,12 @@ WRITING_CALLS: dict[int, tuple[int | None, int | None]] = {
         (2, 3): "linkat renameat renameat2",
     }.items()
     for name in names.split()
+}
+# For the source of a rename: the same indices.
+RENAMING_CALLS: dict[int, tuple[int | None, int]] = {
+    Call.RENAME: (None, 0),
+    Call.RENAMEAT: (0, 1),
+    Call.RENAMEAT2: (0, 1),
 }
 # The index of the descriptor that a call reads up to the kernel's cached size.
 SIZED_CALLS: dict[int, int] = {
@@ -88,6 +97,10 @@ def check_mapping(tid: int, registers: Registers) -> int:
 def check_write(tid: int, registers: Registers) -> int | RepeatedCall:
     """Raise `ProgramError` if a read-only mount has failed a call of `WRITING_CALLS`."""
     number, result = registers.call_number, registers.result
+    if result == -errno.EBUSY and number in (*_REMOVING_CALLS, *RENAMING_CALLS):
+        return _change_mount_point(tid, registers)
+    if result in (-errno.ELOOP, -errno.EEXIST) and number in (Call.OPEN, Call.OPENAT):
+        return _open_own_segment(tid, registers)
     if result not in (-errno.EROFS, -errno.EXDEV):
         return result
     path = resolve_path(tid, registers, *WRITING_CALLS[number])
@@ -105,6 +118,39 @@ def check_write(tid: int, registers: Registers) -> int | RepeatedCall:
     if number in _OPENING_CALLS and (repeated := _open_through_server(tid, registers, path)):
         return repeated
     raise ProgramError(describe_outside_write(path))
+
+
+def _change_mount_point(tid: int, registers: Registers) -> int | RepeatedCall:
+    """Complete a removal or a rename, if it has failed for a mount in /dev/shm."""
+    number, is_mounted = registers.call_number, shared_memory_mounts.is_mounted_entry
+    if number == Call.RENAMEAT2 and registers.get_int_argument(4) & RENAME_EXCHANGE:
+        return registers.result
+    try:
+        if is_mounted(path := resolve_path(tid, registers, *WRITING_CALLS[number])):
+            shared_memory_mounts.release_mount_point(path)
+            return RepeatedCall(registers.arguments)
+        if number in RENAMING_CALLS and is_mounted(
+            old_path := resolve_path(tid, registers, *RENAMING_CALLS[number])
+        ):
+            shared_memory_mounts.move_mount_point(old_path, path)
+            return 0
+    except OSError as error:
+        return -(error.errno or errno.EIO)
+    return registers.result
+
+
+def _open_own_segment(tid: int, registers: Registers) -> int | RepeatedCall:
+    """Repeat a call of `shm_open` or `sem_open` that has found a link to the host's segment."""
+    index = get_path_index(registers)
+    if registers.arguments[index + 1] & os.O_NOFOLLOW:
+        path = read_text(tid, registers.arguments[index])
+        if os.path.dirname(path) + b"/" == SHARED_MEMORY_PREFIX:
+            shared_memory_mounts.remove_host_link(path)
+            # The call of another process may have removed the link, and created the segment.
+            is_same = os.path.islink if registers.result == -errno.ELOOP else os.path.lexists
+            if not is_same(path):
+                return RepeatedCall(registers.arguments)
+    return registers.result
 
 
 def _has_permission(path: bytes) -> bool:

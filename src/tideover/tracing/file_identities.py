@@ -15,6 +15,7 @@ import msgspec
 from tideover.support import procfs
 from tideover.support.libc import Call, read_file_identity, read_memory, write_memory
 from tideover.tracing.arch import Registers
+from tideover.tracing.shared_memory_mounts import list_own_entries
 
 Identity = tuple[int, int]  # st_dev and st_ino
 
@@ -140,9 +141,7 @@ def _list_paths(
 ) -> Iterator[bytes]:
     yield from procfs.list_mount_points()
     for directory in saved_directories:
-        for parent, directory_names, file_names in os.walk(os.fsencode(directory)):
-            paths = (os.path.join(parent, name) for name in directory_names + file_names)
-            yield from (path for path in paths if not os.path.islink(path))
+        yield from list_own_entries(os.fsencode(directory))
     for pid, numbers in descriptors.items():
         yield b"/proc/%d/cwd" % pid
         yield from (b"/proc/%d/fd/%d" % (pid, number) for number in numbers)

@@ -24,16 +24,11 @@ from tideover.support import procfs
 from tideover.support.libc import PAGE_SIZE, Call, read_file_identity, read_memory, write_memory
 from tideover.tracing import file_calls
 from tideover.tracing.arch import Registers
+from tideover.tracing.file_calls import RENAMING_CALLS as RENAMING_CALLS
 from tideover.tracing.ptrace import ERESTARTSYS
 from tideover.tracing.tracee import RepeatedCall, Tracee
 from tideover.tracing.transfers import list_buffers
 
-# For the source of a rename: the indices of the arguments with its directory and its path.
-RENAMING_CALLS: dict[int, tuple[int | None, int]] = {
-    Call.RENAME: (None, 0),
-    Call.RENAMEAT: (0, 1),
-    Call.RENAMEAT2: (0, 1),
-}
 APPENDING_CALLS = (Call.WRITE, Call.PWRITE64, Call.WRITEV, Call.PWRITEV, Call.PWRITEV2)
 LOCK_COMMANDS = (
     *(fcntl.F_GETLK, fcntl.F_SETLK, fcntl.F_SETLKW),

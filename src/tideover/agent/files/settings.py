@@ -1,5 +1,6 @@
 """Derives a file server's settings from the node's."""
 
+import contextlib
 import os
 from collections.abc import Mapping
 
@@ -13,6 +14,7 @@ from tideover.filesystem.settings import (
     FileServerSettings,
 )
 from tideover.sandbox.settings import is_below_any, list_read_only_directories
+from tideover.supervisor.shared_memory_files import list_empty_tree
 
 # The rest is for the piece cache, and for the server of a standby.
 DISK_SHARE = 0.25
@@ -47,6 +49,16 @@ def _find_linked_directories(
     }
 
 
+def _list_empty_directories() -> tuple[str, ...]:
+    """Other programs' trees may vanish, which a walk through the file server would not survive."""
+    paths: list[str] = []
+    with contextlib.suppress(OSError), os.scandir(SHARED_MEMORY_DIRECTORY) as entries:
+        for entry in entries:
+            if entry.is_dir(follow_symlinks=False):
+                paths += list_empty_tree(entry.path)
+    return tuple(paths)
+
+
 def create_server_settings(settings: NodeSettings, job_id: str, group: int) -> FileServerSettings:
     program, home_directory = settings.program, os.path.realpath(os.path.expanduser("~"))
     shared_directories = (program.launch_directory, *program.job_directories)
@@ -79,6 +91,7 @@ def create_server_settings(settings: NodeSettings, job_id: str, group: int) -> F
         shared_memory_directories=tuple(
             path for path in sorted(named_paths) if is_below_any(path, {SHARED_MEMORY_DIRECTORY})
         ),
+        empty_directories=_list_empty_directories(),
         cache_directories=tuple(sorted(cache_directories)),
         read_only_directories=list_read_only_directories(),
         hidden_paths=settings.hidden_paths,
