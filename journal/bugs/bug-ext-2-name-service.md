@@ -8,5 +8,7 @@
 
 **Test.** `tests/filesystem/test_name_service.py`.
 
-**Open.** Other users of the service stay unknown. A bind of the host's sockets would resolve them, but SSSD's client keeps its connection, and both clients map the daemon's changing cache. No image can hold either,
-so the first checkpoint would stop the job. A proxy for nscd's protocol that passes no cache would do, and is not built.
+**Other users.** They stayed unknown, so `~colleague` was not expanded. A bind of the host's sockets would resolve them, but SSSD's client keeps its connection, and both clients map the daemon's changing cache. No image can hold either.
+So a process in the host's namespaces answers nscd's protocol at the sandbox's `/run/nscd/socket`, with one connection for each lookup and no cache (`sandbox/name_service.py`). A capture that finds such a connection tries again.
+
+**Cost.** One more process for each sandbox, only on a host with nscd or with a source other than `files` and `systemd`. An enumeration with `getpwent` lists only the files, since the protocol has none.

@@ -1,6 +1,6 @@
 """The entries of /etc/passwd and /etc/group that only a daemon of the host knows.
 
-The sockets of nscd, SSSD and the like lead nowhere in a sandbox, so the names are resolved before.
+These are for the programs that read the files themselves. Others ask `name_service.py`.
 """
 
 import contextlib

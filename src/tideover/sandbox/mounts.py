@@ -2,12 +2,15 @@
 
 import contextlib
 import os
+import socket
 import struct
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from tideover.sandbox.accounts import list_missing_entries
+from tideover.sandbox.name_service import send_listener
 from tideover.sandbox.settings import (
+    NAME_SERVICE_DIRECTORY,
     RUNTIME_DIRECTORY,
     SPECIAL_DIRECTORIES,
     SandboxSettings,
@@ -112,6 +115,13 @@ def build_root(settings: SandboxSettings, has_fuse_root: bool) -> None:
         text = settings.cpu.convert_cpuinfo(read_file(_CPU_INFO).decode())
         _cover_file(root, _CPU_INFO, text.encode())
     _populate_devices(root)
+
+
+def mount_name_service(root: str, connection: socket.socket) -> None:
+    """`connection` leads to `name_service.serve_lookups`."""
+    _mount("tmpfs", root + NAME_SERVICE_DIRECTORY, _MS_NOSUID | _MS_NODEV, "mode=755")
+    send_listener(root + NAME_SERVICE_DIRECTORY, connection)
+    _set_read_only(root + NAME_SERVICE_DIRECTORY)
 
 
 def _find_host_parent(path: str) -> str:

@@ -2,6 +2,7 @@
 
     keeper: the process that calls `enter_sandbox`
      +- file server: in the host's namespaces
+     +- name service: likewise, if the host has one
      +- supervisor: pid 1 of the ranks' namespaces
 
 The keeper also holds the FUSE connection. So after the file server's death the ranks only wait,
@@ -23,7 +24,7 @@ from typing import NamedTuple, NoReturn
 from tideover.errors import ConfigurationError, ProgramError
 from tideover.filesystem.device import FuseDescriptors
 from tideover.image.records import Clocks
-from tideover.sandbox import allowlist, confinement, isolation, mounts, namespaces
+from tideover.sandbox import allowlist, confinement, isolation, mounts, name_service, namespaces
 from tideover.sandbox.retainer_client import RetainerClient
 from tideover.sandbox.retainers import RetainerFactory
 from tideover.sandbox.settings import SAVED_DIRECTORIES, SandboxSettings, is_below_any
@@ -173,11 +174,14 @@ def enter_sandbox(
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     raise_descriptor_limit()
     parent = _open_process(os.getppid()) if os.getppid() else None
-    server_pid = connection = fuse_descriptor = None
+    server_pid = connection = name_connection = fuse_descriptor = None
     if retainers is not None:
         kept_descriptors = (*kept_descriptors, retainers.channel.fileno())
     if run_file_server is not None:
         server_pid, connection = _start_file_server(run_file_server, server_descriptors)
+        if name_service.has_name_service():
+            name_connection = _start_name_service()
+            kept_descriptors = (*kept_descriptors, name_connection.fileno())
     with _explain_failure():
         if retainers is not None and retainers.factory.user_namespace is not None:
             call_kernel(Call.SETNS, retainers.factory.user_namespace, 0)
@@ -188,8 +192,8 @@ def enter_sandbox(
             fuse_descriptor = os.open(mounts.FUSE_DEVICE, os.O_RDWR)
     exit_reader, exit_writer = os.pipe()
     if supervisor_pid := _fork_dependent_child():
-        if connection is not None:
-            connection.close()
+        for item in filter(None, (connection, name_connection)):
+            item.close()
         _keep_sandbox(supervisor_pid, server_pid, parent, exit_reader, fuse_descriptor)
     with _explain_failure():
         namespaces.enter_other_namespaces(settings.hostname)
@@ -202,6 +206,8 @@ def enter_sandbox(
                 )
         confinement.close_other_descriptors([*kept_descriptors, exit_writer])
         mounts.build_root(settings, has_fuse_root=run_file_server is not None)
+        if name_connection is not None:
+            mounts.mount_name_service(settings.mount_directory, name_connection)
     if run_file_server is not None:
         _restrict_imports(settings.read_only_directories)
     os.chroot(settings.mount_directory)
@@ -285,6 +291,19 @@ def _start_file_server(
         os._exit(request.code if isinstance(request.code, int) else 1)
     except BaseException:
         traceback.print_exc()
+    finally:
+        os._exit(1)
+
+
+def _start_name_service() -> socket.socket:
+    connection, service_connection = socket.socketpair()
+    if _fork_dependent_child():
+        service_connection.close()
+        return connection
+    try:
+        connection.close()
+        _keep_only([service_connection.fileno()])
+        name_service.serve_lookups(service_connection)
     finally:
         os._exit(1)
 

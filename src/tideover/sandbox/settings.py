@@ -11,11 +11,12 @@ import msgspec
 from tideover.tracing.virtual_cpu import VirtualCpu
 
 RUNTIME_DIRECTORY = "/run/tideover"
+NAME_SERVICE_DIRECTORY = "/run/nscd"
 # Why a rank has exited with an error, as text.
 FAILURE_PATH = RUNTIME_DIRECTORY + "/failure-{rank}"
 SAVED_DIRECTORIES = ("/dev/shm", RUNTIME_DIRECTORY)
 # The sandbox mounts its own file systems on these.
-SPECIAL_DIRECTORIES = ("/dev", "/proc", RUNTIME_DIRECTORY)
+SPECIAL_DIRECTORIES = ("/dev", "/proc", RUNTIME_DIRECTORY, NAME_SERVICE_DIRECTORY)
 
 _SYSTEM_DIRECTORIES = ("/bin", "/etc", "/lib", "/lib32", "/lib64", "/sbin", "/sys", "/usr")
 # The supervisor may import these after it has entered the sandbox.

@@ -1,5 +1,6 @@
 """Runs a command on a host whose users only nscd knows. Start it in a new mount namespace."""
 
+import contextlib
 import os
 import socket
 import struct
@@ -7,24 +8,35 @@ import subprocess
 import sys
 import threading
 
-GETPWBYUID, GETGRBYGID = 1, 3  # Of glibc's nscd-client.h.
+# Of glibc's nscd-client.h.
+GETPWBYNAME, GETPWBYUID, GETGRBYNAME, GETGRBYGID, INITGROUPS = 0, 1, 2, 3, 15
 
 
-def create_reply(kind, number):
-    if kind == GETPWBYUID:
+def create_reply(kind, key):
+    """A name is `user` or `group` and then the id."""
+    digits = key.removeprefix(b"user").removeprefix(b"group")
+    if kind == INITGROUPS:
+        return struct.pack("4i", 2, 1, 1, 100)
+    if kind > GETGRBYGID:
+        return b""
+    if not digits.isdigit():
+        return struct.pack("9i", 2, *[0] * 8)
+    number = int(digits)
+    if kind in (GETPWBYNAME, GETPWBYUID):
         fields = [b"user%d\0" % number, b"x\0", b"Name\0", b"/home/user\0", b"/bin/sh\0"]
         sizes = list(map(len, fields))
         return struct.pack("9i", 2, 1, *sizes[:2], number, number, *sizes[2:]) + b"".join(fields)
-    fields = [b"group%d\0" % number, b"x\0"]
-    return struct.pack("6i", 2, 1, *map(len, fields), number, 0) + b"".join(fields)
+    fields = [b"group%d\0" % number, b"x\0", b"first\0", b"second\0"]
+    sizes = list(map(len, fields))
+    return struct.pack("8i", 2, 1, *sizes[:2], number, 2, *sizes[2:]) + b"".join(fields)
 
 
 def serve(listener):
     while True:
-        with listener.accept()[0] as connection:
+        with listener.accept()[0] as connection, contextlib.suppress(OSError):
             request = connection.recv(1024)
-            if (kind := int.from_bytes(request[4:8], sys.byteorder)) in (GETPWBYUID, GETGRBYGID):
-                connection.sendall(create_reply(kind, int(request[12:-1])))
+            kind = int.from_bytes(request[4:8], sys.byteorder)
+            connection.sendall(create_reply(kind, request[12:-1]))
 
 
 subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/run"], check=True)
