@@ -7,5 +7,6 @@ Found by an independent tester (a language model), as a regression of the [secon
 - Fix: If the preferred thread has the signal unblocked, the tracer drops it in the other thread, and queues it for the preferred one. Only a negative `si_code` can be sent, so `si_errno` carries the original one until the delivery or a capture.
 - Not built: Holding a stopped thread while the shared queue has a signal misses one that arrives before the resumed thread runs, and one that finds the main thread in a stop.
 - Test: `test_handler_runs_in_the_thread_that_linux_chooses`
-- Remains: This covers `kill`, `ITIMER_REAL` and `SIGCHLD`. The `siginfo_t` of `sigqueue` and `SIGIO` does not show whether it is for one thread, and for POSIX timers Linux itself prefers the running thread.
+- `sigqueue`: Its `siginfo_t` equals that of `pthread_sigqueue`. So the tracer now sees both calls, and passes on the signals of each number that a process has never had for one thread. That costs `pthread_sigqueue` a stop.
+- Remains: A number that both calls use. `SIGIO` does not show its descriptor, whose owner may be one thread. For POSIX timers Linux itself prefers the running thread, so no program can rely on another.
   If the preferred thread blocks the signal in the microseconds between the check and the queueing, it gets the signal when it unblocks it.

@@ -158,7 +158,7 @@ def create_filter(is_restored: bool, clock_cookie: int) -> bytes:
         **dict.fromkeys(_PRIVILEGED_CALLS, Rule(FAIL + errno.EPERM)),
         **dict.fromkeys(_REFUSED_OBJECTS, Rule(_REFUSE)),
         **dict.fromkeys((*WRITING_CALLS, *SIZED_CALLS, *AFFINITY_CALLS), Rule(_OBSERVE)),
-        **dict.fromkeys(_parse_calls("flock getcwd pwritev2"), Rule(_OBSERVE)),
+        **dict.fromkeys(_parse_calls("flock getcwd pwritev2 rt_tgsigqueueinfo"), Rule(_OBSERVE)),
         **_create_argument_rules(),
         **dict.fromkeys(
             _parse_calls("rt_sigpending rt_sigqueueinfo rt_sigtimedwait semop semtimedop"),
@@ -223,7 +223,7 @@ def _create_argument_rules() -> dict[int, Rule]:
     return {
         **{
             call: Rule(ALLOW, _match_values(SIGNAL_INDICES[call], (signal.SIGKILL,), _OBSERVE))
-            for call in _parse_calls("pidfd_send_signal rt_tgsigqueueinfo tgkill tkill")
+            for call in _parse_calls("pidfd_send_signal tgkill tkill")
         },
         Call.CLONE: Rule(
             _REFUSE,

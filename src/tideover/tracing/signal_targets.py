@@ -12,7 +12,7 @@ from collections.abc import Iterable
 
 from tideover.support import procfs
 from tideover.support.libc import Call, call_kernel
-from tideover.tracing.signals import SI_USER, encode_forwarded_info
+from tideover.tracing.signals import SI_QUEUE, SI_USER, encode_forwarded_info
 from tideover.tracing.stopped import StoppedProcess
 from tideover.tracing.tracee import Tracee
 
@@ -22,14 +22,19 @@ _CALL_SIGNALS = (signal.SIGPIPE, signal.SIGXFSZ)  # A failed write sends these t
 
 
 class SignalTargets:
-    """Knows the thread for the signals of kill(2), of ITIMER_REAL, and of a child."""
+    """Knows the thread for the signals of kill(2), sigqueue(3), ITIMER_REAL and a child."""
 
     def __init__(self) -> None:
         self._parent_tids: dict[int, int] = {}  # By the child's pid. SIGCHLD follows its exit.
         self._named_tids: dict[tuple[int, int], int] = {}  # By pid and signal number.
+        # The siginfo_t of pthread_sigqueue(3) equals that of sigqueue(3), so these are not passed.
+        self._thread_signals: set[tuple[int, int]] = set()
+
+    def record_thread_signal(self, pid: int, number: int) -> None:
+        self._thread_signals.add((pid, number))
 
     def record_kill(self, receiver: Tracee, number: int) -> None:
-        """kill(2) also accepts the id of a thread other than the main one, and then prefers it."""
+        """Both calls also accept the id of a thread other than the main one, and then prefer it."""
         self._named_tids[receiver.pid, number] = receiver.tid
 
     def record_child(self, child_pid: int, parent_tid: int) -> None:
@@ -41,13 +46,18 @@ class SignalTargets:
             for tid in process.threads if len(process.threads) > 1 else ():
                 text = procfs.read_file(f"/proc/{process.pid}/task/{tid}/children")
                 self._parent_tids |= dict.fromkeys(map(int, text.split()), tid)
+                mask = int(procfs.read_status(tid)["SigPnd"], 16)
+                for index in range(mask.bit_length()):
+                    if mask >> index & 1:
+                        self.record_thread_signal(process.pid, index + 1)
 
     def forward_signal(self, tracee: Tracee, info: bytes) -> bool:
         """Return whether another thread gets the signal that `tracee` has dequeued."""
         number, code, sender_pid = _SENDER.unpack_from(info)
+        is_queued = code == SI_QUEUE and (tracee.pid, number) not in self._thread_signals
         if (number, code) == (signal.SIGALRM, _SI_KERNEL):
             tid = tracee.pid
-        elif code == SI_USER and number not in _CALL_SIGNALS:
+        elif is_queued or (code == SI_USER and number not in _CALL_SIGNALS):
             tid = self._named_tids.pop((tracee.pid, number), tracee.pid)
         elif number == signal.SIGCHLD and code > 0:
             tid = self._parent_tids.get(sender_pid, tracee.tid)

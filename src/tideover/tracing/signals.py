@@ -12,7 +12,7 @@ from tideover.tracing import ptrace
 from tideover.tracing.arch import Registers
 
 _SENDER = struct.Struct("iii4xiI")  # si_signo, si_errno, si_code, si_pid and si_uid of siginfo_t
-SI_USER, _SI_QUEUE, _SI_TKILL = 0, -1, -6
+SI_USER, SI_QUEUE, _SI_TKILL = 0, -1, -6
 # Only a negative si_code can be sent to another process. si_errno then has the original one.
 _SI_FORWARDED, _CODES = -0x7464, struct.Struct("4xii")
 _FIRST_QUEUED_SIGNAL = 32  # The kernel merges a lower signal into a pending one of its number.
@@ -38,7 +38,7 @@ def _decode_info(info: bytes) -> bytes:
 def is_from_outside(info: bytes) -> bool:
     """The kernel clears si_pid if the sender has no pid in the receiver's namespace."""
     _, _, code, sender_pid, _ = _SENDER.unpack_from(info)
-    return code in (SI_USER, _SI_QUEUE, _SI_TKILL) and sender_pid == 0
+    return code in (SI_USER, SI_QUEUE, _SI_TKILL) and sender_pid == 0
 
 
 def has_handler(pid: int, number: int) -> bool:

@@ -520,7 +520,9 @@ class Tracer:
             self.affinities.begin_call(tracee, registers.call_number, registers.arguments[0])
         elif registers.call_number == Call.RT_SIGACTION and self._cpu:
             self._fault_actions.begin_call(tracee, registers)
-        elif registers.call_number == Call.KILL:
+        elif registers.call_number == Call.RT_TGSIGQUEUEINFO:
+            self._signal_targets.record_thread_signal(*map(registers.get_int_argument, (0, 2)))
+        elif registers.call_number in SENDING_CALLS:
             target, number = map(registers.get_int_argument, (0, 1))
             if target in self._tracees:
                 self._signal_targets.record_kill(self._tracees[target], number)

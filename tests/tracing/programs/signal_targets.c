@@ -7,10 +7,11 @@
 #include <signal.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
-enum { ROUND_COUNT = 150, CHILD_COUNT = ROUND_COUNT / 3, EXIT_CODE = 7 };
+enum { ROUND_COUNT = 450, CHILD_COUNT = ROUND_COUNT / 3, EXIT_CODE = 7 };
 static sem_t handled;
 static siginfo_t received;
 static pid_t handler_tid;
@@ -22,7 +23,7 @@ static void record_signal(int number, siginfo_t *info, void *context) {
 
 static void *write_forever(void *unused) {
     int descriptor = open("/dev/null", O_WRONLY);
-    while (write(descriptor, "", 1) == 1) continue;
+    while (write(descriptor, "", 1) == 1) flock(descriptor, LOCK_UN);
     return NULL;
 }
 
@@ -36,12 +37,18 @@ static void *run_rounds(void *unused) {
     for (int round = 0; round < ROUND_COUNT; round++) {
         int kind = round % 3 == 0 && gettid() != getpid() ? 1 : round % 3;
         if (kind == 0) ualarm(50 + round, 0);
-        if (kind == 1) kill(gettid(), SIGUSR1);
+        /* The signals of the last two variants have the same si_code. */
+        int variant = round / 3 % 3;
+        union sigval value = {.sival_int = round};
+        if (kind == 1 && variant == 0) kill(gettid(), SIGUSR1);
+        if (kind == 1 && variant == 1) sigqueue(gettid(), SIGUSR1, value);
+        if (kind == 1 && variant == 2) pthread_sigqueue(pthread_self(), SIGUSR2, value);
         if (kind == 2 && write(pipe_ends[1], "", 1) != 1) _exit(1);
         while (sem_wait(&handled)) continue;
         int is_right = handler_tid == gettid() && !received.si_errno;
         if (kind == 0) is_right &= received.si_code == SI_KERNEL;
-        if (kind == 1) is_right &= received.si_code == SI_USER && received.si_pid == getpid();
+        if (kind == 1) is_right &= received.si_code == (variant ? SI_QUEUE : SI_USER);
+        if (kind == 1) is_right &= received.si_pid == getpid() && (!variant || received.si_int == round);
         if (kind == 2)
             is_right &= received.si_pid == wait(NULL) && received.si_code == CLD_EXITED &&
                         received.si_status == EXIT_CODE && received.si_uid == getuid();
@@ -59,7 +66,7 @@ int main(int count, char **arguments) {
     int is_main_waiting = !strcmp(arguments[1], "main");
     sem_init(&handled, 0, 0);
     sigaction(SIGALRM, &action, NULL), sigaction(SIGUSR1, &action, NULL);
-    sigaction(SIGCHLD, &action, NULL);
+    sigaction(SIGCHLD, &action, NULL), sigaction(SIGUSR2, &action, NULL);
     pthread_create(&thread, NULL, is_main_waiting ? write_forever : run_rounds, NULL);
     (is_main_waiting ? run_rounds : write_forever)(NULL);
 }
