@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import os
 import stat
+import threading
 import time
 from collections import Counter
 
@@ -28,6 +29,7 @@ from tideover.protocol.messages import Plan, PlanHeader
 from tideover.protocol.parameters import Parameters
 from tideover.protocol.records import FORMAT_VERSION, Commit, JobDescription, Record
 from tideover.store.commit_log import CommitLog
+from tideover.store.contents import get_item_size
 from tideover.store.throttle import TokenBucket
 from tideover.support.tasks import Tasks
 
@@ -51,6 +53,7 @@ class ObservedStore:
     def __init__(self, store):
         self._store = store
         self.written_bytes = Counter()
+        self._lock = threading.Lock()
         self.is_reachable = True
         self.refusal_count = 0
 
@@ -66,6 +69,19 @@ class ObservedStore:
     def put(self, key, data):
         self.__getattr__("put")(key, data)
         self.written_bytes[key.partition("/")[0]] += len(data)
+
+    def put_guarded_files(self, files, *arguments):
+        for file in files:
+            self._count_content(file.key, file.content)
+        return self.__getattr__("put_guarded_files")(files, *arguments)
+
+    def write_part(self, upload, index, content):
+        self._count_content(upload.key, content)
+        return self.__getattr__("write_part")(upload, index, content)
+
+    def _count_content(self, key, content):
+        with self._lock:
+            self.written_bytes[key.partition("/")[0]] += sum(map(get_item_size, content))
 
     def put_guarded(self, key, parts, guard, **options):
         parts = list(parts)

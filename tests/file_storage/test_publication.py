@@ -158,12 +158,12 @@ async def test_upload_that_completes_after_its_abort_is_removed_again(job, monke
     group.remove_file(inode)
     await group.create_file("result", b"2")
 
-    def complete_late_upload(key, *arguments, **options):
+    def complete_late_upload(*arguments):
         assert job.read_files() == {}
         job.store.put("output/scratch", b"1")
-        return job.store.put_guarded(key, *arguments, **options)
+        return job.store.put_guarded_files(*arguments)
 
-    monkeypatch.setattr(job.observed_store, "put_guarded", complete_late_upload)
+    monkeypatch.setattr(job.observed_store, "put_guarded_files", complete_late_upload)
     await job.commit(is_final=True)
     assert job.read_files() == {"result": b"2"}
 

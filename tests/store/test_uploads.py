@@ -10,7 +10,7 @@ from botocore.retries.bucket import TokenBucket
 from tests.store.mock_s3 import NO_RESPONSE
 from tests.store.servers import create_error_response
 from tideover.errors import StoreError
-from tideover.store import s3
+from tideover.store import s3, s3_settings
 from tideover.store.bucket import sdk
 from tideover.store.bucket import store as bucket_store
 from tideover.store.keys import InvalidKeyError
@@ -125,7 +125,7 @@ def test_small_request_is_retried_after_a_timeout(open_bucket, mock_s3, monkeypa
 
 
 def test_parts_grow_so_that_a_large_object_has_few_enough(open_bucket, mock_s3, monkeypatch):
-    monkeypatch.setattr(bucket_store, "MAX_PART_COUNT", 2)
+    monkeypatch.setattr(s3_settings, "MAX_BUCKET_PART_COUNT", 2)
     open_bucket(mock_s3).put_stream("a", [bytes(PART_SIZE)] * 3, byte_count=3 * PART_SIZE)
     sizes = [len(request.body) for request in mock_s3.requests if "partNumber" in request.query]
     assert sorted(sizes) == [PART_SIZE, 2 * PART_SIZE]

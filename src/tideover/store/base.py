@@ -3,12 +3,19 @@
 import math
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
+import msgspec
+
 from tideover.errors import ConfigurationError, StoreError
+from tideover.store.contents import Content, ObjectRange, join_content
+from tideover.store.keys import InvalidKeyError
 
 Bytes = bytes | bytearray | memoryview
+
+_BATCH_THREAD_COUNT = 4
 
 
 class FileAttributes(NamedTuple):
@@ -16,6 +23,40 @@ class FileAttributes(NamedTuple):
 
     mode: int
     mtime_ns: int
+
+
+class GuardedFile(msgspec.Struct, frozen=True, array_like=True):
+    """An object of up to `GUARDED_PART_SIZE`. `is_new` is a hint that `key` is absent."""
+
+    key: str
+    content: list[bytes | ObjectRange]
+    attributes: FileAttributes
+    is_new: bool = False
+
+
+class SharedUpload(msgspec.Struct, frozen=True):
+    """A guarded write whose parts any nodes may send, in any order and repeatedly.
+
+    Attributes:
+        name: That of its staged data, which no later upload has.
+        part_bytes: The size of each part but the last.
+        upload_id: That of S3's multipart upload.
+    """
+
+    key: str
+    name: str
+    byte_count: int
+    part_bytes: int
+    attributes: FileAttributes
+    upload_id: str = ""
+
+    @property
+    def part_count(self) -> int:
+        return -(-self.byte_count // self.part_bytes)
+
+
+class UploadEndedError(StoreError):
+    """A `SharedUpload` has been completed, fenced or deleted."""
 
 
 class RejectedRequestError(StoreError):
@@ -113,6 +154,30 @@ class Store(ABC):
         """
 
     @abstractmethod
+    def create_upload(
+        self, key: str, byte_count: int, attributes: FileAttributes, output_id: str = ""
+    ) -> SharedUpload | None:
+        """Start a `put_guarded` of more than `GUARDED_PART_SIZE` in parts.
+
+        It lasts until `complete_upload`, a fence or `delete_incomplete_writes`. A file server of an
+        earlier release has no such uploads, and gives None.
+        """
+
+    @abstractmethod
+    def write_part(self, upload: SharedUpload, index: int, content: Content) -> str:
+        """Make a part durable, and return its tag. Every call for `index` must have equal bytes.
+
+        Raises:
+            UploadEndedError, InvalidSourceError
+        """
+
+    @abstractmethod
+    def complete_upload(
+        self, upload: SharedUpload, tags: Sequence[str], guard: Callable[[], bool]
+    ) -> bool:
+        """End the write as `put_guarded` does. `tags` has that of each part."""
+
+    @abstractmethod
     def fence_guarded_writes(self, output_id: str = "") -> None:
         """Invalidate every `put_guarded` whose guard has passed, except those of `output_id`."""
 
@@ -139,6 +204,41 @@ class Store(ABC):
     @abstractmethod
     def delete_incomplete_writes(self, names: Iterable[str]) -> None:
         """Delete staged data. A write that is still in progress then fails."""
+
+    def put_guarded_files(
+        self, files: Sequence[GuardedFile], guard: Callable[[], bool], output_id: str = ""
+    ) -> list[bool]:
+        """Like `put_guarded` for each file. An invalid key gives False.
+
+        The back ends call `guard` once for all files, and save other requests.
+        """
+
+        def put_file(file: GuardedFile) -> bool:
+            with suppress(InvalidKeyError):
+                parts, attributes = [join_content(file.content)], file.attributes
+                return self.put_guarded(
+                    file.key, parts, guard, output_id=output_id, attributes=attributes
+                )
+            return False
+
+        with ThreadPoolExecutor(_BATCH_THREAD_COUNT) as executor:
+            return list(executor.map(put_file, files))
+
+    def can_read_ranges(self) -> bool:
+        """Return whether a `Content` may have an `ObjectRange`, and `compare_contents` works."""
+        return False
+
+    def compare_contents(self, ranges: Sequence[tuple[str, int, Content]]) -> list[bool]:
+        """Return for each key, offset and content whether the object has it there."""
+        raise NotImplementedError
+
+    @abstractmethod
+    def get_range(self, key: str, offset: int, size: int) -> bytes:
+        """Return a range of the object, with fewer bytes if it is shorter or absent."""
+
+    @abstractmethod
+    def list_sizes(self, prefix: str) -> dict[str, int]:
+        """Return the size of each object that `list_keys` returns."""
 
     def delete_guarded(
         self, keys: Sequence[str], guard: Callable[[], None], job_id: str | None

@@ -10,12 +10,22 @@ import os
 import stat
 import uuid
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
-from io import FileIO
+from contextlib import ExitStack, closing, contextmanager, suppress
+from io import BufferedReader, FileIO
 from pathlib import Path
 
 from tideover.errors import StoreError
-from tideover.store.base import Bytes, FileAttributes, RejectedRequestError, Store, StoreFullError
+from tideover.store.base import (
+    Bytes,
+    FileAttributes,
+    GuardedFile,
+    RejectedRequestError,
+    SharedUpload,
+    Store,
+    StoreFullError,
+    UploadEndedError,
+)
+from tideover.store.contents import Content, ContentReader
 from tideover.store.keys import (
     STAGING_DIRECTORY_NAME,
     InvalidKeyError,
@@ -30,6 +40,7 @@ from tideover.store.output_access import (
     apply_umask_to_job,
     read_umask,
 )
+from tideover.store.s3_settings import select_part_size
 from tideover.store.staging import (
     DIRECTORY_MODE,
     DeletionFencedError,
@@ -38,6 +49,7 @@ from tideover.store.staging import (
     StagingDirectory,
     create_directory,
     create_guarded_name,
+    list_batch_names,
     sync_path,
     translate_os_errors,
 )
@@ -46,6 +58,7 @@ from tideover.support.libc import read_birth_time
 _FSTAB_PATH = Path("/etc/fstab")
 _READ_SIZE = 4 << 20
 _MAX_ATTEMPT_COUNT = 100
+_MAX_OPEN_FILE_COUNT = 16  # Of one call of `stage_files`.
 _NO_LINK_ERRNOS = (errno.ENOSYS, errno.EOPNOTSUPP, errno.EPERM)
 _READ_ONLY_ERRNOS = (errno.EINVAL, errno.EROFS)  # Of fsync.
 _ABSENT_ERRORS = (FileNotFoundError, NotADirectoryError)
@@ -109,6 +122,14 @@ class DirectoryStore(Store):
             while data := file.read(_READ_SIZE):
                 yield data
 
+    def get_range(self, key: str, offset: int, size: int) -> bytes:
+        file = self.open_object(key)
+        if file is None:
+            return b""
+        with translate_os_errors("read", self.root / key), BufferedReader(file) as reader:
+            reader.seek(offset)
+            return reader.read(size)
+
     def get_size(self, key: str) -> int | None:
         file = self.open_object(key)
         if file is None:
@@ -163,6 +184,109 @@ class DirectoryStore(Store):
     ) -> bool:
         return self._put(key, parts, guard, create_guarded_name(output_id), attributes)
 
+    def put_guarded_files(
+        self, files: Sequence[GuardedFile], guard: Callable[[], bool], output_id: str = ""
+    ) -> list[bool]:
+        batch_name = self.stage_files([file.content for file in files], output_id)
+        with self._discard_files(list_batch_names(batch_name, len(files))) as stack:
+            if not guard():
+                return [False] * len(files)
+            stack.pop_all()
+        return self.install_files(batch_name, [(file.key, file.attributes) for file in files])
+
+    def stage_files(self, contents: Sequence[Content], output_id: str) -> str:
+        """Create synced staged files, and return the name that `list_batch_names` needs."""
+        self.check_root()
+        reader, batch_name = ContentReader(self.get), create_guarded_name(output_id)
+        names = list_batch_names(batch_name, len(contents))
+        with self._discard_files(names) as stack:
+            for start in range(0, len(names), _MAX_OPEN_FILE_COUNT):
+                with ExitStack() as open_files:
+                    files = []
+                    for index in range(start, min(start + _MAX_OPEN_FILE_COUNT, len(names))):
+                        files.append(file := self.staging_directory.create_file(names[index]))
+                        open_files.callback(file.close)
+                        for data in reader.read_content(contents[index]):
+                            file.write(data)
+                        file.start_sync()
+                    for file in files:
+                        file.sync_and_close()
+            stack.pop_all()
+        return batch_name
+
+    def install_files(
+        self, batch_name: str, files: Sequence[tuple[str, FileAttributes]]
+    ) -> list[bool]:
+        """Durably give the staged files their keys. A fence or an invalid key gives False."""
+        names, results = list_batch_names(batch_name, len(files)), [False] * len(files)
+        unused_names = (name for index, name in enumerate(names) if not results[index])
+        with self._discard_files(unused_names), self.batch_writes() as batch:
+            assert isinstance(batch, DirectoryStore)
+            for index, (key, attributes) in enumerate(files):
+                with suppress(InvalidKeyError):
+                    staged_path = self.staging_directory.path / names[index]
+                    results[index] = batch.rename_staged_file(staged_path, key, attributes)
+        return results
+
+    def _discard_files(self, names: Iterable[str]) -> ExitStack:
+        """Return a context whose exit deletes the staged files, as far as it can."""
+        stack = ExitStack()
+
+        @stack.callback
+        def delete_files() -> None:
+            with suppress(StoreError):
+                self.delete_incomplete_writes(names)
+
+        return stack
+
+    def create_upload(
+        self, key: str, byte_count: int, attributes: FileAttributes, output_id: str = ""
+    ) -> SharedUpload:
+        validate_key(key)
+        name = create_guarded_name(output_id)
+        with ExitStack() as stack:
+            file = stack.enter_context(self.create_staged_file(name=name))
+            file.set_size(byte_count)
+            file.sync_and_close()
+            stack.pop_all()
+        return SharedUpload(key, name, byte_count, select_part_size(byte_count), attributes)
+
+    def write_part(self, upload: SharedUpload, index: int, content: Content) -> str:
+        self.write_range(upload, index * upload.part_bytes, content)
+        return ""
+
+    def write_range(self, upload: SharedUpload, offset: int, content: Content) -> None:
+        """Like `write_part`, at any `offset`."""
+        path = self.staging_directory.path / upload.name
+        try:
+            file = StagedFile(path, offset)
+        except StoreError:
+            if upload.name in self.list_incomplete_writes():
+                raise
+        else:
+            with closing(file):
+                try:
+                    for data in ContentReader(self.get).read_content(content):
+                        file.write(data)
+                    file.start_sync()
+                finally:
+                    is_staged = file.sync_shared(upload.attributes.mtime_ns)
+            if is_staged:
+                return
+        raise UploadEndedError(f"the upload of {upload.key!r} has ended")
+
+    def complete_upload(
+        self, upload: SharedUpload, tags: Sequence[str], guard: Callable[[], bool]
+    ) -> bool:
+        path = self.staging_directory.path / upload.name
+        with translate_os_errors("write", path), suppress(FileNotFoundError), FileIO(path) as file:
+            if guard() and self.rename_staged_file(path, upload.key, upload.attributes):
+                # A repeated part may have been written just before the rename.
+                with suppress(OSError):
+                    os.utime(file.fileno(), ns=(upload.attributes.mtime_ns,) * 2)
+                return True
+        return False
+
     def set_attributes(self, attributes: Mapping[str, FileAttributes]) -> None:
         self.check_root()
         paths = {self._get_path(key): item for key, item in attributes.items()}
@@ -215,15 +339,22 @@ class DirectoryStore(Store):
         self.check_root()
 
     def list_keys(self, prefix: str) -> list[str]:
-        keys = []
-        directories = [self.get_prefix_path(prefix)]
+        keys, directories = [], [self.get_prefix_path(prefix)]
         while directories:
             directory = directories.pop()
             directory_names, file_names = self.list_entries(directory)
             directories += [directory / name for name in directory_names]
-            relative_directory = directory.relative_to(self.root)
-            keys += [str(relative_directory / name) for name in file_names]
+            key_prefix = "".join(f"{name}/" for name in directory.relative_to(self.root).parts)
+            keys += [key_prefix + name for name in file_names]
         return sorted(keys)
+
+    def list_sizes(self, prefix: str) -> dict[str, int]:
+        sizes = {}
+        with translate_os_errors("list", self.root / prefix):
+            for key in self.list_keys(prefix):
+                with suppress(*_ABSENT_ERRORS):
+                    sizes[key] = os.lstat(f"{self.root}/{key}").st_size
+        return sizes
 
     def list_directories(self, prefix: str) -> list[str]:
         return sorted(self.list_entries(self.get_prefix_path(prefix))[0])

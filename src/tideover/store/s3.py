@@ -15,6 +15,7 @@ from obstore import exceptions
 
 from tideover.errors import ConfigurationError, StoreError
 from tideover.store.base import Bytes, RejectedRequestError, Store, StoreFullError
+from tideover.store.contents import InvalidSourceError
 from tideover.store.denied_writes import retry_denied_write
 from tideover.store.keys import (
     STAGING_DIRECTORY_NAME,
@@ -87,6 +88,20 @@ class S3Store(Store):
             for chunk in result.stream(_DOWNLOAD_CHUNK_SIZE):
                 yield memoryview(chunk)
 
+    def get_range(self, key: str, offset: int, size: int) -> bytes:
+        options: Any = {"range": (offset, offset + size)}
+        with (
+            suppress(FileNotFoundError),
+            self._request("read", key, BULK_LIMITS, may_be_absent=True) as client,
+        ):
+            try:
+                if size:
+                    return bytes(client.get(self._get_path(key), options=options).bytes())
+            except exceptions.GenericError as error:
+                if _find_element("Code", error) != "InvalidRange":
+                    raise
+        return b""
+
     def get_size(self, key: str) -> int | None:
         # A reply to HEAD has no body, so it cannot tell a missing bucket from a missing key.
         with suppress(FileNotFoundError), self._request("read", key, may_be_absent=True) as client:
@@ -134,9 +149,15 @@ class S3Store(Store):
         return [path.removeprefix(directory) for path in self._list_paths(directory)]
 
     def list_keys(self, prefix: str) -> list[str]:
-        paths = self._list_paths(self._get_prefix_path(prefix))
-        keys = (path.removeprefix(self._prefix) for path in paths)
-        return sorted(key for key in keys if not key.startswith(f"{STAGING_DIRECTORY_NAME}/"))
+        return sorted(self.list_sizes(prefix))
+
+    def list_sizes(self, prefix: str) -> dict[str, int]:
+        staging_path = f"{self._prefix}{STAGING_DIRECTORY_NAME}/"
+        return {
+            path.removeprefix(self._prefix): size
+            for path, size in self._list_paths(self._get_prefix_path(prefix)).items()
+            if not path.startswith(staging_path)
+        }
 
     def list_directories(self, prefix: str) -> list[str]:
         paths = self._list_directory_paths(self._get_prefix_path(prefix))
@@ -167,11 +188,11 @@ class S3Store(Store):
     def _get_write_limits(self, byte_count: int) -> RequestLimits:
         return SMALL_LIMITS if byte_count <= SMALL_OBJECT_SIZE else BULK_LIMITS
 
-    def _list_paths(self, prefix_path: str) -> list[str]:
+    def _list_paths(self, prefix_path: str) -> dict[str, int]:
+        """Return the objects' sizes by path."""
         with self._request("list", prefix_path) as client:
-            return [
-                item["path"] for page in client.list(prefix_path, chunk_size=1000) for item in page
-            ]
+            pages = client.list(prefix_path, chunk_size=1000)
+            return {item["path"]: item["size"] for page in pages for item in page}
 
     def _list_directory_paths(self, prefix_path: str) -> list[str]:
         with self._request("list", prefix_path) as client:
@@ -228,6 +249,8 @@ class S3Store(Store):
         """Add what the user must correct, unless the failure may pass by itself."""
         if status == 507 or (code or "").endswith("QuotaExceeded"):
             return StoreFullError(message)
+        if code == "InvalidSource":
+            return InvalidSourceError(message)
         if status in (401, 403) or code in _DENIAL_CODES:
             return RejectedRequestError(f"{message}; {self._settings.access_denied_hint}")
         if status == 301 or code == "AuthorizationHeaderMalformed":

@@ -1,5 +1,6 @@
 """Client settings for S3 and the file server, and the constants that both ends share."""
 
+import math
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -7,6 +8,11 @@ from tideover.store.keys import STAGING_DIRECTORY_NAME
 
 PART_SIZE = 8 << 20
 """The size of every part of a multipart upload but the last, unless S3 would need too many."""
+
+GUARDED_PART_SIZE = PART_SIZE - (1 << 20)
+"""Smaller than the parts of any other write. An ETag depends on the sizes of the parts."""
+
+MAX_BUCKET_PART_COUNT = 10_000
 
 SMALL_OBJECT_SIZE = 128 << 10
 """Writes up to this size have a short timeout, and priority on the file server."""
@@ -25,8 +31,16 @@ SET_ATTRIBUTES_KEY = f"{STAGING_DIRECTORY_NAME}/set-attributes"
 MOVE_SPECIAL_FILES_KEY = f"{STAGING_DIRECTORY_NAME}/move-special-files"
 """A write of `[prefix, target_prefix]` to this key makes it call `move_special_files`."""
 
+GUARDED_COMMAND_KEY = f"{STAGING_DIRECTORY_NAME}/guarded-command"
+"""A write to this key makes it execute one of `file_server/commands.py`."""
+
 ATTRIBUTES_SEPARATOR = "_"
 """The source of a copy to the file server can be `STAGED_NAME_MODE_MTIME`, in decimal."""
+
+
+def select_part_size(byte_count: int) -> int:
+    """Return the least multiple of `PART_SIZE` that needs at most `MAX_BUCKET_PART_COUNT` parts."""
+    return PART_SIZE * max(1, math.ceil(byte_count / (MAX_BUCKET_PART_COUNT * PART_SIZE)))
 
 
 @dataclass(frozen=True)

@@ -45,6 +45,12 @@ def create_guarded_name(output_id: str) -> str:
     return _get_guarded_prefix(output_id) + os.urandom(10).hex()
 
 
+def list_batch_names(batch_name: str, file_count: int) -> list[str]:
+    """Return `file_count` names like `batch_name`, which is from `create_guarded_name`."""
+    assert file_count <= 1 << 16, file_count
+    return [f"{batch_name[:-4]}{index:04x}" for index in range(file_count)]
+
+
 def is_fenced(name: str, output_id: str) -> bool:
     """Return whether `Store.fence_guarded_writes(output_id)` removes the staged data `name`."""
     is_exempt = output_id and name.startswith(_get_guarded_prefix(output_id))
@@ -136,6 +142,34 @@ class StagedFile:
             self.write(view[byte_count:])
             if byte_count < len(pages):
                 os.fdatasync(descriptor)
+
+    def set_size(self, byte_count: int) -> None:
+        """Extend the file with a hole."""
+        with translate_os_errors("write", self.path):
+            os.ftruncate(self._get_descriptor(), byte_count)
+
+    def start_sync(self) -> None:
+        """Start the write to the device, so that the syncs of several files wait together."""
+        with suppress(OSError):
+            os.posix_fadvise(self._get_descriptor(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def sync_shared(self, mtime_ns: int) -> bool:
+        """Sync a file that others write too. Return False if it has lost its staged name.
+
+        It may be published by then, so it gets back the time `mtime_ns` that a write has changed.
+        """
+        descriptor = self._get_descriptor()
+        with translate_os_errors("write", self.path):
+            os.fdatasync(descriptor)
+            try:
+                # NFS may answer `stat` from its cache, until the parent is opened.
+                os.close(os.open(self.path.parent, os.O_RDONLY | os.O_DIRECTORY))
+                os.lstat(self.path)
+            except FileNotFoundError:
+                with suppress(OSError):
+                    os.utime(descriptor, ns=(mtime_ns, mtime_ns))
+                return False
+        return True
 
     def sync_and_close(self) -> None:
         """Make the contents durable."""

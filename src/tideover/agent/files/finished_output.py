@@ -5,9 +5,10 @@ from tideover.agent.files.settings import create_server_settings
 from tideover.agent.settings import NodeSettings
 from tideover.errors import ConfigurationError
 from tideover.filesystem.content.stored_records import get_record_prefix
+from tideover.filesystem.publication.file_writer import get_output_key
 from tideover.filesystem.publication.manifests import map_in_threads, read_manifests
 from tideover.filesystem.publication.output_tree import OutputTree
-from tideover.filesystem.publication.publishers import get_output_key, list_output_paths
+from tideover.filesystem.publication.publishers import list_output_sizes
 from tideover.filesystem.publication.receipts import read_receipts
 from tideover.protocol.records import JobDescription
 from tideover.store.base import Store
@@ -32,7 +33,7 @@ def check_finished_output(
     tree = OutputTree(
         store, create_server_settings(settings, job.job_id, 0), manifests, {}, lambda _: None
     )
-    stored_paths = list_output_paths(store)
+    stored_paths = list_output_sizes(store).keys()
     compared_paths = [path for path in tree.files if is_copy or path in stored_paths]
     results = map_in_threads(
         lambda path: tree.is_stored(get_output_key(path), tree.files[path]), compared_paths

@@ -2,7 +2,8 @@
 
 Each group stores its manifest of a commit. While the job runs, the node of the first group then
 publishes all files. At the finish, that node combines the manifests into one record, for which each
-other group waits, and each group publishes its share. So the requests grow linearly with the nodes.
+other group waits, and each group publishes its share of a plan. So the requests grow linearly with
+the nodes.
 """
 
 import contextlib
@@ -11,6 +12,7 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
+from typing import TypeVar
 
 from tideover.agent.cache.bundles import Bundle
 from tideover.agent.context import NodeContext
@@ -23,6 +25,9 @@ from tideover.filesystem.content.chunks import DamagedChunkError
 from tideover.filesystem.content.piece import read_piece
 from tideover.filesystem.content.stored_records import get_record_prefix
 from tideover.filesystem.publication.chunk_copies import has_written_chunk
+from tideover.filesystem.publication.file_writer import Guard, SupersededError, check_guard
+from tideover.filesystem.publication.final_plan import MAX_SHARE_COUNT, FinalPlan
+from tideover.filesystem.publication.final_publisher import FinalPublisher
 from tideover.filesystem.publication.manifests import (
     CombinedManifests,
     put_combined_manifests,
@@ -31,11 +36,7 @@ from tideover.filesystem.publication.manifests import (
     upload_piece,
 )
 from tideover.filesystem.publication.output_tree import OutputTree
-from tideover.filesystem.publication.publishers import (
-    FinalPublisher,
-    RunningPublisher,
-    SupersededError,
-)
+from tideover.filesystem.publication.publishers import RunningPublisher
 from tideover.filesystem.publication.temporary_files import publish_temporary_files
 from tideover.protocol import events, history
 from tideover.protocol.identifiers import Ballot, parse_epoch
@@ -47,6 +48,9 @@ from tideover.support.tasks import run_in_thread
 # A running job's manifests are decoded for at most this share of the time.
 MAX_CPU_SHARE = 0.05
 MAX_LISTED_COUNT = 10
+SHARE_TIMEOUT_SECONDS = 30.0
+
+Result = TypeVar("Result")
 
 
 class _TreeDamageError(Exception):
@@ -184,12 +188,17 @@ class FilePublications:
             newest_id = tail.output.checkpoint_id if tail.output else output_id
             return parse_epoch(newest_id) <= parse_epoch(output_id)
 
-        context, delay = self._context, PollDelay(self._context)
+        async def wait_for_result(read: Callable[[], Result | None]) -> Result:
+            delay = PollDelay(context)
+            while (result := await context.call_store(read)) is None:
+                if delay.is_at_maximum and not await context.call_store(is_current):
+                    raise SupersededError
+                await delay.sleep()
+            return result
+
+        context = self._context
         read_tree = self._read_combined_tree if group else self._combine_manifests
-        while (tree := await context.call_store(read_tree, prefix)) is None:
-            if delay.is_at_maximum and not await context.call_store(is_current):
-                return
-            await delay.sleep()
+        tree = await wait_for_result(lambda: read_tree(prefix))
         if group == 0 and (links := tree.omitted_links):
             message = (
                 f"output/ lacks {len(links)} symbolic links that lead to no output file or small "
@@ -199,10 +208,39 @@ class FilePublications:
         publisher = FinalPublisher(context.store, context.job_id, tree, output_id, is_current)
         arguments = (context.store, self._settings, tree, group, output_id, is_current)
         with _attribute_damage(tree):
-            await context.call_store(publisher.publish, group, self._settings.group_count)
+            plan = None
+            if group == 0:
+                plan = await context.call_store(publisher.create_plan, self._settings.group_count)
+            elif group < MAX_SHARE_COUNT:
+                plan = await wait_for_result(publisher.read_plan)
+            else:
+                await context.call_store(publisher.fence_writers)
+            if plan and group < len(plan.shares):
+                await context.call_store(publisher.publish_share, plan, group)
             errors = await context.call_store(publish_temporary_files, *arguments)
+            if plan and group == 0:
+                await self._wait_for_shares(publisher, plan, is_current)
+                await context.call_store(publisher.complete_output, plan)
         for message in errors[:MAX_LISTED_COUNT]:
             context.record(history.Problem(message=message))
+
+    async def _wait_for_shares(
+        self, publisher: FinalPublisher, plan: FinalPlan, guard: Guard
+    ) -> None:
+        """Execute a share that nobody advances: its group may have given up the output commit."""
+        context, delay, progress_time = self._context, PollDelay(self._context), time.monotonic()
+        while True:
+            indices, has_progressed = await context.call_store(publisher.poll_shares, plan)
+            if not indices:
+                return
+            if has_progressed:
+                delay, progress_time = PollDelay(context), time.monotonic()
+            if delay.is_at_maximum:
+                await context.call_store(check_guard, guard)
+            if time.monotonic() - progress_time >= SHARE_TIMEOUT_SECONDS:
+                await context.call_store(publisher.publish_share, plan, indices[0])
+            else:
+                await delay.sleep()
 
     async def _publish_running(self, checkpoint_id: str, ballot: Ballot) -> None:
         """Wait for the other groups until the next commit, and publish the newest complete one."""

@@ -16,8 +16,8 @@ from tideover.archive.released.manifest import (
 from tideover.errors import CorruptDataError
 from tideover.filesystem.content.chunks import get_chunk_key, upload_chunk
 from tideover.filesystem.initial_tables import ChunkRange, InitialFile
+from tideover.filesystem.publication.file_writer import get_output_key
 from tideover.filesystem.publication.manifests import map_in_threads
-from tideover.filesystem.publication.publishers import get_output_key
 from tideover.store.base import Bytes, Store
 from tideover.store.checkpoints import Pace
 from tideover.store.verified_reads import CONFIRMING_READ_COUNT

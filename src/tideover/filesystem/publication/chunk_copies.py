@@ -20,8 +20,8 @@ from tideover.filesystem.content.extents import BLOCK_BYTES, open_block_table
 from tideover.filesystem.content.piece import FilePiece, GroupManifest, read_piece
 from tideover.filesystem.content.stored_records import get_record_prefix
 from tideover.filesystem.inputs.inbox_copies import INBOX_DIRECTORY_NAME
+from tideover.filesystem.publication.file_writer import get_output_key
 from tideover.filesystem.publication.output_tree import OutputTree
-from tideover.filesystem.publication.publishers import get_output_key
 from tideover.filesystem.settings import FileServerSettings
 from tideover.filesystem.tables import TableSet
 from tideover.protocol.records import Commit

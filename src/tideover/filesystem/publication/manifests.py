@@ -14,7 +14,8 @@ from tideover.filesystem.content.stored_records import put_record, read_record
 from tideover.store.base import Store
 
 THREAD_COUNT = 8
-LOOKAHEAD_COUNT = 4
+LOOKAHEAD_COUNT = 16
+RECORD_THREAD_COUNT = 32  # For small objects, whose time is the store's latency.
 MAX_QUEUED_COUNT = 4096  # A queued call takes 2 KB.
 
 Item = TypeVar("Item")
@@ -28,10 +29,12 @@ class CombinedManifests(msgspec.Struct, frozen=True):
     segments: dict[bytes, bytes]
 
 
-def map_in_threads(function: Callable[[Item], Result], items: Iterable[Item]) -> list[Result]:
+def map_in_threads(
+    function: Callable[[Item], Result], items: Iterable[Item], thread_count: int = THREAD_COUNT
+) -> list[Result]:
     """Return the result for each item. An exception cancels the calls that have not started."""
     results, remaining = list[Result](), iter(items)
-    with ThreadPoolExecutor(THREAD_COUNT, "tideover-files") as executor:
+    with ThreadPoolExecutor(thread_count, "tideover-files") as executor:
         while batch := list(itertools.islice(remaining, MAX_QUEUED_COUNT)):
             results += executor.map(function, batch)
     return results
@@ -74,7 +77,9 @@ def read_manifests(store: Store, prefix: str, group_count: int) -> list[GroupMan
     if not has_all_groups(store, prefix, group_count):
         return None
     records = map_in_threads(
-        lambda group: read_record(store, f"{prefix}/{group}"), range(group_count)
+        lambda group: read_record(store, f"{prefix}/{group}"),
+        range(group_count),
+        RECORD_THREAD_COUNT,
     )
     manifests = [msgspec.msgpack.decode(item, type=GroupManifest) for item in records if item]
     return manifests if len(manifests) == group_count else None

@@ -30,7 +30,7 @@ from tideover.filesystem.manifest import (
     list_replaced_inputs,
 )
 from tideover.filesystem.publication.links import resolve_links
-from tideover.filesystem.publication.manifests import map_ahead, map_in_threads
+from tideover.filesystem.publication.manifests import RECORD_THREAD_COUNT, map_ahead, map_in_threads
 from tideover.filesystem.publication.paths import (
     assign_directory_paths,
     assign_output_paths,
@@ -67,6 +67,7 @@ class FileContents:
 
     Attributes:
         manifests: That of each group.
+        fetch_chunk: Returns a verified chunk, without a cache.
         segments: The tables' segments by digest. A later tree takes them as `known_segments`, which
             may also have chunks that the store lacks.
     """
@@ -86,19 +87,11 @@ class FileContents:
         self._consume = consume
         self._inputs = InputRegistry(store, settings, manifests[0].input_scope, consume)
         fetch = fetch_chunk or functools.partial(download_chunk, store)
-        self._read_chunk = functools.lru_cache(CACHED_CHUNK_COUNT)(
-            lambda digest: known_segments.get(digest) or fetch(digest)
-        )
+        self.fetch_chunk = lambda digest: known_segments.get(digest) or fetch(digest)
+        self._read_chunk = functools.lru_cache(CACHED_CHUNK_COUNT)(self.fetch_chunk)
         digests = {digest for item in manifests for digest in (*item.metadata, *item.contents)}
-        self.segments = dict(
-            map_in_threads(
-                lambda digest: (
-                    digest,
-                    known_segments.get(digest) or fetch(digest),
-                ),
-                digests,
-            )
-        )
+        segments = map_in_threads(self.fetch_chunk, digests, RECORD_THREAD_COUNT)
+        self.segments = dict(zip(digests, segments, strict=True))
         tables = [TableSet(map(self.segments.__getitem__, item.contents)) for item in manifests]
         self._blocks = list(map(open_block_table, tables))
         self._bases = list(map(open_base_table, tables))
@@ -134,14 +127,22 @@ class FileContents:
             for part in file.parts:
                 while len(buffer) < part.size and (received := next(stream, None)) is not None:
                     buffer += received
-                data = buffer[: part.size]
-                del buffer[: part.size]
-                is_whole_chunk = (part.offset, part.digest) == (0, compute_digest(data))
-                if len(data) != part.size or not (is_whole_chunk or data == self.read_part(part)):
+                if not self.matches_part(buffer[: part.size], part):
                     return False
+                del buffer[: part.size]
         except FileNotFoundError:
             return False
         return True
+
+    def matches_part(self, data: Bytes, part: Part) -> bool:
+        """Return whether `data` is the bytes of `part`. A whole chunk is not read for that."""
+        is_whole_chunk = (part.offset, part.digest) == (0, compute_digest(data))
+        return len(data) == part.size and (is_whole_chunk or data == self.read_part(part))
+
+    def pace_transfer(self, byte_count: int) -> None:
+        """Wait until `byte_count` more bytes may be written."""
+        for offset in range(0, byte_count, BLOCK_BYTES):
+            self._consume(min(BLOCK_BYTES, byte_count - offset))
 
     def read_part(self, part: Part) -> bytes:
         if part.digest:
@@ -151,8 +152,13 @@ class FileContents:
         return bytes(part.size)
 
     def describe_file(self, file: PublishedFile) -> OutputFile:
+        parts = self._list_parts(file, 0, file.size)
+        version = compute_digest(msgspec.msgpack.encode(parts))
+        return OutputFile(file.size, parts, version, FileAttributes(file.mode, file.mtime_ns))
+
+    def _list_parts(self, file: PublishedFile, offset: int, byte_count: int) -> list[Part]:
         parts = []
-        for index, start, end in split_range(0, file.size):
+        for index, start, end in split_range(offset, byte_count):
             group = file.stripe_groups.get(index * BLOCK_BYTES // STRIPE_BYTES, file.home_group)
             base = self._bases[group].get(file.inode)
             if file.host_path is not None:
@@ -165,8 +171,7 @@ class FileContents:
                     parts.append(Part(size, index * BLOCK_BYTES + extent.start, b"", base.path))
                 if size < extent.size:
                     parts.append(Part(extent.size - size))
-        version = compute_digest(msgspec.msgpack.encode(parts))
-        return OutputFile(file.size, parts, version, FileAttributes(file.mode, file.mtime_ns))
+        return parts
 
 
 class _OutputFiles(Mapping[str, OutputFile]):
@@ -232,6 +237,21 @@ class OutputTree(FileContents):
     def files(self) -> Mapping[str, OutputFile]:
         """The files by their path below `output/`."""
         return _OutputFiles(self, self._sources)
+
+    def get_size(self, path: str) -> int:
+        return self._sources[path].size
+
+    def get_attributes(self, path: str) -> FileAttributes:
+        return FileAttributes(self._sources[path].mode, self._sources[path].mtime_ns)
+
+    def list_range_parts(self, path: str, start: int, end: int) -> list[Part]:
+        return self._list_parts(self._sources[path], start, end - start)
+
+    def locate_file(self, path: str) -> bytes:
+        """Return a sort key that is equal for files whose first bytes are in one chunk."""
+        file = self._sources[path]
+        block = self._blocks[file.home_group].get((file.inode, 0))
+        return block[0].source if block else b""
 
     @functools.cached_property
     def directories(self) -> dict[str, FileAttributes]:

@@ -1,42 +1,32 @@
-"""Writes `output/`. The methods block, and can be repeated after any exception.
+"""Writes `output/` while the job runs. The methods block, and can be repeated after any exception.
 
-While the job runs, one publisher adds and replaces files. It deletes none: a store cannot fence a
-delete, so a suspended node could remove a file of the final output. The final publication fences
-that publisher, and then makes `output/` equal to its commit by comparing the bytes.
+One publisher adds and replaces files. It deletes none: a store cannot fence a delete, so a
+suspended node could remove a file of the final output. The final publication fences this publisher.
 """
 
 import contextlib
 import functools
 import zlib
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
-from tideover.errors import StoreError
-from tideover.filesystem.publication.manifests import map_in_threads
-from tideover.filesystem.publication.output_tree import FileContents, OutputFile, OutputTree
-from tideover.filesystem.publication.paths import get_parent_paths, select_clashes
+from tideover.filesystem.content.stored_records import get_record_prefix
+from tideover.filesystem.publication.file_writer import FileWriter, Guard, check_guard
+from tideover.filesystem.publication.output_tree import OutputFile, OutputTree
+from tideover.filesystem.publication.paths import select_clashes
+from tideover.filesystem.publication.progress import ProgressLog
 from tideover.filesystem.publication.receipts import ANNOUNCED, append_receipt, read_receipts
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
-from tideover.store.deletions import list_nested_jobs
 from tideover.store.keys import InvalidKeyError
 from tideover.store.output_access import OUTPUT_DIRECTORY_NAME
 
-UNKNOWN_OUTPUT_DIRECTORY_NAME = "unknown-output"
 # A store cannot append. So a larger file waits until it has been unchanged for twice as many
 # publications as it has ever paused between two writes, or until the job is being stopped.
 MAX_EAGER_BYTES = 1 << 20
 # A file that keeps one of this many first parts has grown. Any other was replaced.
 COMPARED_PART_COUNT = 16
-BATCH_FILE_COUNT = 1024
-# Of the final output. Each publisher lists all of it, and the chunks are in the store anyway.
-MAX_PUBLISHER_COUNT = 64
-
-Guard = Callable[[], bool]
-
-
-class SupersededError(Exception):
-    """A publication's guard has returned False."""
+RECEIPT_FILE_COUNT = 4096
 
 
 @dataclass
@@ -49,12 +39,10 @@ class _FileHistory:
     longest_pause: int
 
 
-def get_output_key(path: str) -> str:
-    return f"{OUTPUT_DIRECTORY_NAME}/{path}"
-
-
-def list_output_paths(store: Store) -> set[str]:
-    return {key.partition("/")[2] for key in store.list_keys(OUTPUT_DIRECTORY_NAME)}
+def list_output_sizes(store: Store) -> dict[str, int]:
+    """Return the size of each file of `output/`, by its path."""
+    sizes = store.list_sizes(OUTPUT_DIRECTORY_NAME)
+    return {key.partition("/")[2]: size for key, size in sizes.items()}
 
 
 def select_share(paths: Iterable[str], group: int, group_count: int) -> set[str]:
@@ -97,25 +85,57 @@ class RunningPublisher:
             and file.size <= self._store.max_guarded_bytes
             and (self._is_due(path, file) or is_stopping())
         }
-        paths = sorted(due_paths - select_clashes(due_paths, versions.keys()))
+        paths = sorted(due_paths - select_clashes(due_paths, versions.keys()), key=tree.locate_file)
+        for start in range(0, len(paths), RECEIPT_FILE_COUNT):
+            self._write_files(tree, paths[start : start + RECEIPT_FILE_COUNT], guard)
+        self._delete_unused_uploads(tree)
 
-        def write_file(path: str) -> bytes:
-            file = tree.files[path]
-            key, parts = get_output_key(path), tree.read_file(file)
-            try:
-                if not self._store.put_guarded(key, parts, guard, attributes=file.attributes):
-                    check_guard(guard)
-                    return ANNOUNCED
-            except InvalidKeyError:
-                self._store.get_size(OUTPUT_DIRECTORY_NAME)  # It raises if that is a link itself.
-                return ANNOUNCED  # The user's file or link is in the way, until the finish.
-            return self._get_receipt_version(file)
+    def _write_files(self, tree: OutputTree, paths: list[str], guard: Guard) -> None:
+        assert self._versions is not None
+        check_guard(guard)
+        new_paths = {path for path in paths if path not in self._versions}
+        self._append_receipt(dict.fromkeys(new_paths, ANNOUNCED))
+        get_label = functools.partial(self._get_upload_label, tree)
+        # It may have a path with another version.
+        self._upload_log.state.written_paths.clear()
+        with FileWriter(self._store, tree, self._upload_log, guard, "", get_label) as writer:
+            failed_paths = writer.write_files(paths, new_paths)
+        if failed_paths:  # The user's file or link may be in the way, until the finish.
+            self._store.get_size(OUTPUT_DIRECTORY_NAME)  # It raises if that is a link itself.
+        self._append_receipt(
+            {
+                path: ANNOUNCED
+                if path in failed_paths
+                else self._get_receipt_version(tree.files[path])
+                for path in paths
+            }
+        )
 
-        for start in range(0, len(paths), BATCH_FILE_COUNT):
-            check_guard(guard)
-            batch = paths[start : start + BATCH_FILE_COUNT]
-            self._append_receipt({path: ANNOUNCED for path in batch if path not in versions})
-            self._append_receipt(dict(zip(batch, map_in_threads(write_file, batch), strict=True)))
+    @functools.cached_property
+    def _upload_log(self) -> ProgressLog:
+        """A resume continues no upload, since a backup may have records of parts that it lacks."""
+        tail = CommitLog(self._store).read_tail()
+        prefix = f"{get_record_prefix(self._job_id)}/uploads/{tail.run_index if tail else 0}"
+        log = ProgressLog(self._store, prefix)
+        log.load_records()
+        return log
+
+    def _get_upload_label(self, tree: OutputTree, path: str) -> str:
+        return f"{self._get_receipt_version(tree.files[path]).hex()}/{path}"
+
+    def _delete_unused_uploads(self, tree: OutputTree) -> None:
+        """Keep an earlier publisher's upload while its file is unchanged, since it becomes due."""
+        assert self._versions is not None
+        uploads = self._upload_log.state.uploads
+        for label, upload in list(uploads.items()):
+            version, _, path = label.partition("/")
+            if self._versions.get(path, ANNOUNCED).hex() != version:
+                if path in tree.files and label == self._get_upload_label(tree, path):
+                    continue
+                self._store.delete_incomplete_writes([upload.name])
+            del uploads[label]
+        if not uploads:
+            self._upload_log.clear_records()
 
     def _get_receipt_version(self, file: OutputFile) -> bytes:
         suffix = b" %o %d" % file.attributes if self._store.has_file_attributes else b""
@@ -125,11 +145,6 @@ class RunningPublisher:
         tail = CommitLog(self._store).read_tail()
         return tail is not None and (tail.stop_request_index is not None or tail.kind == "stop")
 
-    def _read_size(self, path: str) -> int | None:
-        with contextlib.suppress(InvalidKeyError):
-            return self._store.get_size(get_output_key(path))
-        return None
-
     def _append_receipt(self, versions: dict[str, bytes]) -> None:
         assert self._versions is not None
         append_receipt(self._store, self._job_id, versions)
@@ -138,10 +153,11 @@ class RunningPublisher:
     def _read_versions(self, tree: OutputTree) -> dict[str, bytes]:
         """A restored backup, or the user, can have changed `output/` since a receipt."""
         versions = read_receipts(self._store, self._job_id)
-        paths = [path for path, file in tree.files.items() if has_version(versions, path, file)]
-        sizes = map_in_threads(self._read_size, paths)
-        for path, size in zip(paths, sizes, strict=True):
-            if size != tree.files[path].size:
+        sizes = {}
+        with contextlib.suppress(InvalidKeyError):
+            sizes = list_output_sizes(self._store) if versions else {}
+        for path, file in tree.files.items():
+            if has_version(versions, path, file) and sizes.get(path) != file.size:
                 versions[path] = ANNOUNCED
         return versions
 
@@ -156,122 +172,3 @@ class RunningPublisher:
                 pause = max(history.longest_pause, index - history.change_index)
             history = self._histories[path] = _FileHistory(file.version, digests, index, pause)
         return index - history.change_index >= max(1, 2 * history.longest_pause)
-
-
-class FinalPublisher:
-    """Publishes one group's share of the output commit `output_id`.
-
-    When `publish` has returned for all groups, `output/` has exactly the files of `tree`.
-    """
-
-    def __init__(
-        self, store: Store, job_id: str, tree: OutputTree, output_id: str, guard: Guard
-    ) -> None:
-        self._store = store
-        self._job_id = job_id
-        self._tree = tree
-        self._output_id = output_id
-        self._guard = guard
-        self._completed_paths: set[str] = set()
-        self._removed_paths: set[str] = set()
-
-    def publish(self, group: int, group_count: int) -> None:
-        """Raise `SupersededError` once the guard returns False."""
-        store, group_count = self._store, min(group_count, MAX_PUBLISHER_COUNT)
-        check_guard(self._guard)
-        store.fence_guarded_writes(self._output_id)
-        if group >= group_count:
-            return
-        paths = select_share(self._tree.files, group, group_count)
-        store.move_special_files(OUTPUT_DIRECTORY_NAME, UNKNOWN_OUTPUT_DIRECTORY_NAME)
-        directories = select_share(self._tree.directories, group, group_count)
-        needed_paths = paths | {f"{path}/" for path in directories}
-        stored_paths = self._remove_surplus_files(needed_paths, group, group_count)
-        append_receipt(store, self._job_id, dict.fromkeys(paths - self._completed_paths, ANNOUNCED))
-        errors = map_in_threads(
-            lambda path: self._write_file(path, may_exist=path in stored_paths),
-            sorted(paths - self._completed_paths),
-        )
-        store.sync_keys(map(get_output_key, paths))  # A file's earlier writer may not have.
-        # S3 may have applied a stale completion after the first delete.
-        self._remove_surplus_files(needed_paths, group, group_count)
-        if error := next(filter(None, errors), None):
-            raise error
-        self._set_attributes(paths & stored_paths, needed_paths | self._removed_paths)
-
-    def _write_file(self, path: str, *, may_exist: bool) -> InvalidKeyError | None:
-        """Return the error of a key that the store rejects, so that the others are written."""
-        key, file = get_output_key(path), self._tree.files[path]
-        try:
-            if not (may_exist and self._tree.is_stored(key, file)):
-                write_final_file(self._store, self._tree, key, file, self._output_id, self._guard)
-        except InvalidKeyError as error:
-            return error
-        self._completed_paths.add(path)
-        return None
-
-    def _set_attributes(self, kept_paths: set[str], changed_paths: set[str]) -> None:
-        """Each publisher that has changed a directory sets its time, so the last one does too."""
-        tree = self._tree
-        if self._store.has_file_attributes:
-            directories = get_parent_paths(changed_paths) & tree.directories.keys()
-            attributes = {path: tree.files[path].attributes for path in kept_paths}
-            attributes |= {path: tree.directories[path] for path in directories}
-            check_guard(self._guard)
-            self._store.set_attributes(
-                {get_output_key(path): item for path, item in attributes.items()}
-            )
-
-    def _remove_surplus_files(self, own_paths: set[str], group: int, group_count: int) -> set[str]:
-        """Return those of `own_paths` that exist.
-
-        A file without a receipt may be the user's, so it is moved and not deleted.
-        """
-        stored_paths = list_output_paths(self._store)
-        other_paths = stored_paths.difference(self._tree.files)
-        clashes = select_clashes(other_paths, own_paths)
-        surplus = select_share(other_paths, group, group_count) | clashes
-        receipts = read_receipts(self._store, self._job_id) if surplus else {}
-        # A job that was started in output/ has its store there, and may be running.
-        unknown_keys = map(get_output_key, other_paths.difference(receipts) if surplus else ())
-        job_keys = tuple(list_nested_jobs(self._store, unknown_keys))
-        surplus = clashes | {
-            item for item in surplus if not get_output_key(item).startswith(job_keys)
-        }
-
-        def remove_file(path: str) -> None:
-            key = get_output_key(path)
-            # Another group may have moved the file, and a name that is no key cannot be read.
-            with contextlib.suppress(FileNotFoundError, InvalidKeyError):
-                if path not in receipts:
-                    self._store.put_stream(
-                        f"{UNKNOWN_OUTPUT_DIRECTORY_NAME}/{path}",
-                        self._store.get_stream(key),
-                        byte_count=self._store.get_size(key) or 0,
-                    )
-                check_guard(self._guard)
-                self._store.delete(key)
-
-        self._removed_paths |= surplus
-        map_in_threads(remove_file, surplus)
-        return stored_paths & own_paths
-
-
-def write_final_file(
-    store: Store, contents: FileContents, key: str, file: OutputFile, output_id: str, guard: Guard
-) -> None:
-    """Write `file` of the output commit `output_id` to `key`."""
-    parts = contents.read_file(file)
-    if not store.put_guarded(
-        key, parts, guard, output_id=output_id, byte_count=file.size, attributes=file.attributes
-    ):
-        check_guard(guard)
-        raise StoreError(f"cannot write {key!r}: another node's request conflicts with it")
-    if (size := store.get_size(key)) != file.size:
-        raise StoreError(f"{key!r} has the size {size} after a write of {file.size} bytes")
-
-
-def check_guard(guard: Guard) -> None:
-    """Raise `SupersededError` if `guard` returns False."""
-    if not guard():
-        raise SupersededError

@@ -7,10 +7,11 @@ from collections.abc import Iterable
 from tideover.errors import ProgramError
 from tideover.filesystem.layout import BYTECODE_DIRECTORY_NAME
 from tideover.filesystem.manifest import PublishedFile
+from tideover.filesystem.publication.file_writer import Guard, check_guard
+from tideover.filesystem.publication.final_publisher import write_final_file
 from tideover.filesystem.publication.manifests import map_in_threads
 from tideover.filesystem.publication.output_tree import OutputTree
 from tideover.filesystem.publication.paths import escape_path
-from tideover.filesystem.publication.publishers import Guard, check_guard, write_final_file
 from tideover.filesystem.settings import FileServerSettings
 from tideover.store.base import Store
 from tideover.store.keys import InvalidKeyError

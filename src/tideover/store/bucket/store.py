@@ -6,9 +6,9 @@ uploads below a prefix.
 """
 
 import itertools
-import math
 import uuid
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from typing import Any
@@ -16,13 +16,22 @@ from typing import Any
 import msgspec
 
 from tideover.errors import ConfigurationError, StoreError
-from tideover.store.base import Bytes, FileAttributes, RejectedRequestError, StoreFullError
+from tideover.store.base import (
+    Bytes,
+    FileAttributes,
+    GuardedFile,
+    RejectedRequestError,
+    SharedUpload,
+    StoreFullError,
+    UploadEndedError,
+)
 from tideover.store.bucket.credentials import Credentials
 from tideover.store.bucket.deletions import BATCH_SIZE, ExpiringDeletions
 from tideover.store.bucket.sdk import RequestFailure, SdkClient, SdkLimits
 from tideover.store.bucket.uploads import MultipartUpload
 from tideover.store.bucket.versions import VersionPruner
-from tideover.store.keys import STAGING_DIRECTORY_NAME, KeyTooLongError
+from tideover.store.contents import Content, join_content
+from tideover.store.keys import STAGING_DIRECTORY_NAME, InvalidKeyError, KeyTooLongError
 from tideover.store.s3 import (
     LONG_LIMITS,
     OUTAGE_LIMITS,
@@ -31,16 +40,26 @@ from tideover.store.s3 import (
     put_object,
     split_into_chunks,
 )
-from tideover.store.s3_settings import PART_SIZE, SMALL_OBJECT_SIZE, S3Settings
+from tideover.store.s3_settings import (
+    GUARDED_PART_SIZE,
+    MAX_BUCKET_PART_COUNT,
+    SMALL_OBJECT_SIZE,
+    S3Settings,
+    select_part_size,
+)
 from tideover.store.staging import DELETION_PREFIX, create_guarded_name
 
-MAX_PART_COUNT = 10_000
 MAX_PATH_BYTES = 1024
 MAX_PREFIX_BYTES = 800
 """Leaves room for the longest key that the program does not choose."""
-GUARDED_PART_SIZE = PART_SIZE - (1 << 20)
-"""Smaller than the parts of any other write. An ETag depends on the sizes of the parts."""
+BATCH_REQUEST_COUNT = 48
+"""The concurrent requests of all calls of `put_guarded_files`."""
 _MARKER_SUFFIX = ".upload"
+_marker_decoder: msgspec.json.Decoder[MultipartUpload | list[MultipartUpload]] = (
+    msgspec.json.Decoder(MultipartUpload | list[MultipartUpload])
+)
+# With some kinds of encryption, a repeated part has a new ETag, so a completion gets InvalidPart.
+_REFUSAL_CODES = ("InvalidPart", "NoSuchKey", "NoSuchUpload")
 
 UPLOAD_LIMITS = SdkLimits(timeout_seconds=30, retry_window_seconds=100, has_rate_limit=True)
 # The caller uploads the bytes instead, so a service that cannot copy is not retried for long.
@@ -51,7 +70,7 @@ CLEANUP_LIMITS = SdkLimits(timeout_seconds=5, retry_window_seconds=2, has_rate_l
 class BucketStore(S3Store):
     """Objects under `prefix` in `bucket`, with the credentials that the environment names."""
 
-    max_guarded_bytes = MAX_PART_COUNT * GUARDED_PART_SIZE
+    max_guarded_bytes = MAX_BUCKET_PART_COUNT * GUARDED_PART_SIZE
     has_file_attributes = False
 
     def __init__(self, bucket: str, prefix: str) -> None:
@@ -88,6 +107,7 @@ class BucketStore(S3Store):
             for limits in (SMALL_LIMITS, LONG_LIMITS, OUTAGE_LIMITS)
         }
         self._may_have_expired = credentials.has_exported_session
+        self._batch_executor = ThreadPoolExecutor(BATCH_REQUEST_COUNT, "tideover-bucket")
         self._pruner = VersionPruner(self._cleanup_client)
         self._deletions = ExpiringDeletions(
             self._upload_client,
@@ -116,7 +136,7 @@ class BucketStore(S3Store):
 
     def put_stream(self, key: str, parts: Iterable[Bytes], *, byte_count: int = 0) -> None:
         path = self._get_path(key)
-        part_size = _select_part_size(byte_count)
+        part_size = select_part_size(byte_count)
         chunks = split_into_chunks(parts, part_size)
         first_chunk = next(chunks, b"")
         previous_version = self._pruner.take_written_version(path)
@@ -159,7 +179,7 @@ class BucketStore(S3Store):
         requires the ETag that `key` had before the guard. No other write restores the ETag of
         one without `output_id`, even with equal contents, since its parts have other sizes.
         """
-        part_size = _select_part_size(byte_count) if output_id else GUARDED_PART_SIZE
+        part_size = _select_guarded_part_size(byte_count, output_id)
         chunks = split_into_chunks(parts, part_size)
         first_chunk = next(chunks, b"")
         with suppress(_RefusedError), self._translate_failure("write", key):
@@ -188,15 +208,118 @@ class BucketStore(S3Store):
             with _run_guarded(guard):
                 return upload.complete(self._upload_client, sent_parts, **condition)
 
+    def put_guarded_files(
+        self, files: Sequence[GuardedFile], guard: Callable[[], bool], output_id: str = ""
+    ) -> list[bool]:
+        """Take each step of `put_guarded` for all files. Their uploads share one marker."""
+        client, name = self._upload_client, create_guarded_name(output_id) + _MARKER_SUFFIX
+        conditions: dict[str, dict[str, str]] = {}
+        uploads: dict[str, MultipartUpload] = {}
+        tags: dict[str, str] = {}
+        written_keys: set[str] = set()
+
+        def start_write(file: GuardedFile) -> None:
+            path = self._get_path(file.key)
+            condition = {"IfNoneMatch": "*"} if file.is_new else self._read_condition(file.key)
+            if not (output_id and "IfMatch" in condition):
+                reply = client.call("create_multipart_upload", Key=path)
+                uploads[file.key] = MultipartUpload(path, reply["UploadId"])
+            conditions[file.key] = condition
+
+        def send_content(file: GuardedFile) -> None:
+            tags[file.key] = uploads[file.key].send_part(client, 0, join_content(file.content))
+
+        def finish_write(file: GuardedFile) -> None:
+            path, condition = self._get_path(file.key), conditions[file.key]
+            if file.key in uploads:
+                reply = uploads[file.key].complete(client, [tags[file.key]], **condition)
+                del uploads[file.key]
+            else:
+                body = join_content(file.content)
+                reply = client.call("put_object", Key=path, Body=body, **condition)
+            self._pruner.prune_replaced(path, None, reply.get("VersionId"))
+            written_keys.add(file.key)
+
+        try:
+            self._run_batch_step(start_write, files)
+            with self._translate_failure("write", f"{STAGING_DIRECTORY_NAME}/{name}"):
+                self._put_marker(name, list(uploads.values()))
+            self._run_batch_step(send_content, [file for file in files if file.key in uploads])
+            ready_keys = tags.keys() | (conditions.keys() - uploads.keys())
+            if guard():
+                self._run_batch_step(
+                    finish_write, [file for file in files if file.key in ready_keys]
+                )
+        finally:
+            with suppress(RequestFailure, StoreError):
+                self._end_uploads(name, uploads.values())
+        return [file.key in written_keys for file in files]
+
+    def _run_batch_step(
+        self, step: Callable[[GuardedFile], None], files: Sequence[GuardedFile]
+    ) -> None:
+        """Return once no call runs. A refusal or an invalid key skips only its file."""
+        errors: list[Exception] = []
+
+        def run_step(file: GuardedFile) -> None:
+            try:
+                with (
+                    suppress(_RefusedError, InvalidKeyError),
+                    self._translate_failure("write", file.key),
+                    _run_guarded(lambda: not errors),
+                ):
+                    step(file)
+            except Exception as error:
+                errors.append(error)
+
+        list(self._batch_executor.map(run_step, files))
+        if errors:
+            raise errors[0]
+
+    def create_upload(
+        self, key: str, byte_count: int, attributes: FileAttributes, output_id: str = ""
+    ) -> SharedUpload:
+        name = create_guarded_name(output_id) + _MARKER_SUFFIX
+        with self._translate_failure("write", key):
+            upload_id = self._start_upload(key, name).upload_id
+        part_bytes = _select_guarded_part_size(byte_count, output_id)
+        return SharedUpload(key, name, byte_count, part_bytes, attributes, upload_id)
+
+    def write_part(self, upload: SharedUpload, index: int, content: Content) -> str:
+        multipart = MultipartUpload(self._get_path(upload.key), upload.upload_id)
+        with (
+            suppress(_RefusedError),
+            self._translate_failure("write", upload.key),
+            _run_guarded(lambda: True),
+        ):
+            return multipart.send_part(self._upload_client, index, join_content(content))
+        raise UploadEndedError(f"the upload of {upload.key!r} has ended")
+
+    def complete_upload(
+        self, upload: SharedUpload, tags: Sequence[str], guard: Callable[[], bool]
+    ) -> bool:
+        multipart = MultipartUpload(self._get_path(upload.key), upload.upload_id)
+        with suppress(_RefusedError), self._translate_failure("write", upload.key):
+            condition = self._read_condition(upload.key)
+            with _run_guarded(guard):
+                reply = multipart.complete(self._upload_client, tags, **condition)
+            self._pruner.prune_replaced(multipart.path, None, reply.get("VersionId"))
+            with suppress(StoreError):
+                self._end_uploads(upload.name, [])
+            return True
+        return False
+
     def delete_incomplete_writes(self, names: Iterable[str]) -> None:
         for name in names:
             key = f"{STAGING_DIRECTORY_NAME}/{name}"
             with self._translate_failure("read", key):
                 self._deletions.wait_for_deadline(name)
+            uploads: MultipartUpload | list[MultipartUpload] = []
             if name.endswith(_MARKER_SUFFIX) and (marker := self._read(key, self._prefix + key)):
-                with suppress(msgspec.DecodeError), self._translate_failure("abort", key):
-                    msgspec.json.decode(marker, type=MultipartUpload).abort(self._cleanup_client)
-            self._delete_paths(key, [self._prefix + key])
+                with suppress(msgspec.DecodeError):
+                    uploads = _marker_decoder.decode(marker)
+            with self._translate_failure("abort", key):
+                self._end_uploads(name, uploads if isinstance(uploads, list) else [uploads])
 
     def delete_prefix(self, prefix: str) -> None:
         paths = [self._prefix + key for key in self.list_keys(prefix)]
@@ -228,10 +351,12 @@ class BucketStore(S3Store):
         # Of thousands of throttled requests, one would exceed the retries of `_cleanup_client`.
         self._pruner.prune_deleted(self._get_prefix_path(prefix), client=self._upload_client)
 
-    def _list_paths(self, prefix_path: str) -> list[str]:
-        pages = self._list_pages(prefix_path)
-        paths = (item["Key"] for page in pages for item in page.get("Contents", []))
-        return [path for path in paths if not path.endswith("/")]  # Those mark directories.
+    def _list_paths(self, prefix_path: str) -> dict[str, int]:
+        items = (
+            item for page in self._list_pages(prefix_path) for item in page.get("Contents", [])
+        )
+        # A path that ends in `/` marks a directory.
+        return {item["Key"]: item.get("Size", 0) for item in items if not item["Key"].endswith("/")}
 
     def _list_directory_paths(self, prefix_path: str) -> list[str]:
         pages = self._list_pages(prefix_path, Delimiter="/")
@@ -267,25 +392,42 @@ class BucketStore(S3Store):
     @contextmanager
     def _open_upload(self, key: str, stem: str) -> Iterator[MultipartUpload]:
         """Yield a new upload with its marker, and abort it after an exception."""
-        path, name = self._get_path(key), f"{stem}{_MARKER_SUFFIX}"
-        marker_path = f"{self._prefix}{STAGING_DIRECTORY_NAME}/{name}"
-        client = self._upload_client
+        name = f"{stem}{_MARKER_SUFFIX}"
         with self._translate_failure("write", key):
-            upload = MultipartUpload(
-                path, client.call("create_multipart_upload", Key=path)["UploadId"]
-            )
-            try:
-                reply = client.call("put_object", Key=marker_path, Body=msgspec.json.encode(upload))
-                self._pruner.note_version(reply.get("VersionId"))
+            upload = self._start_upload(key, name)
+            with self._abort_on_exception(name, upload):
                 yield upload
-            except BaseException:
-                # The marker must outlive its upload, so it remains if the abort fails.
-                with suppress(RequestFailure, StoreError):
-                    upload.abort(self._cleanup_client)
-                    self._delete_paths(key, [marker_path])
-                raise
         with suppress(StoreError):
-            self._delete_paths(key, [marker_path])
+            self._end_uploads(name, [])
+
+    def _start_upload(self, key: str, marker_name: str) -> MultipartUpload:
+        path = self._get_path(key)
+        reply = self._upload_client.call("create_multipart_upload", Key=path)
+        upload = MultipartUpload(path, reply["UploadId"])
+        with self._abort_on_exception(marker_name, upload):
+            self._put_marker(marker_name, upload)
+        return upload
+
+    def _put_marker(self, name: str, uploads: MultipartUpload | list[MultipartUpload]) -> None:
+        path, body = f"{self._prefix}{STAGING_DIRECTORY_NAME}/{name}", msgspec.json.encode(uploads)
+        reply = self._upload_client.call("put_object", Key=path, Body=body)
+        self._pruner.note_version(reply.get("VersionId"))
+
+    @contextmanager
+    def _abort_on_exception(self, marker_name: str, upload: MultipartUpload) -> Iterator[None]:
+        try:
+            yield
+        except BaseException:
+            with suppress(RequestFailure, StoreError):
+                self._end_uploads(marker_name, [upload])
+            raise
+
+    def _end_uploads(self, marker_name: str, uploads: Iterable[MultipartUpload]) -> None:
+        """The marker must outlive its uploads, so it remains if an abort fails."""
+        with ThreadPoolExecutor(BATCH_REQUEST_COUNT) as executor:
+            list(executor.map(lambda upload: upload.abort(self._cleanup_client), uploads))
+        key = f"{STAGING_DIRECTORY_NAME}/{marker_name}"
+        self._delete_paths(key, [self._prefix + key])
 
     def _read_condition(self, key: str) -> dict[str, str]:
         try:
@@ -349,10 +491,10 @@ def _run_guarded(guard: Callable[[], bool]) -> Iterator[None]:
     try:
         yield
     except RequestFailure as failure:
-        if failure.status in (409, 412) or failure.code in ("NoSuchUpload", "NoSuchKey"):
+        if failure.status in (409, 412) or failure.code in _REFUSAL_CODES:
             raise _RefusedError from None
         raise
 
 
-def _select_part_size(byte_count: int) -> int:
-    return PART_SIZE * max(1, math.ceil(byte_count / (MAX_PART_COUNT * PART_SIZE)))
+def _select_guarded_part_size(byte_count: int, output_id: str) -> int:
+    return select_part_size(byte_count) if output_id else GUARDED_PART_SIZE

@@ -1,6 +1,6 @@
 """A multipart upload to a bucket, in which a failed request repeats only its own part."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from typing import Any
 
@@ -17,18 +17,18 @@ class MultipartUpload(msgspec.Struct, frozen=True):
     path: str
     upload_id: str
 
-    def send_parts(self, client: SdkClient, chunks: Iterable[Bytes]) -> list[dict[str, Any]]:
-        """Upload each chunk as a part, and return the list that `complete` needs."""
+    def send_part(self, client: SdkClient, index: int, chunk: Bytes) -> str:
+        """Upload a part, and return its ETag."""
+        reply = client.call("upload_part", **self._identify(), PartNumber=index + 1, Body=chunk)
+        return str(reply["ETag"])
 
-        def send_part(number: int, chunk: Bytes) -> dict[str, Any]:
-            reply = client.call("upload_part", **self._identify(), PartNumber=number, Body=chunk)
-            return {"PartNumber": number, "ETag": reply["ETag"]}
-
-        futures: list[Future[dict[str, Any]]] = []
-        pending: set[Future[dict[str, Any]]] = set()
+    def send_parts(self, client: SdkClient, chunks: Iterable[Bytes]) -> list[str]:
+        """Upload each chunk as a part, and return the ETags."""
+        futures: list[Future[str]] = []
+        pending: set[Future[str]] = set()
         with ThreadPoolExecutor(CONCURRENT_PART_COUNT) as executor:
-            for number, chunk in enumerate(chunks, start=1):
-                futures.append(executor.submit(send_part, number, chunk))
+            for index, chunk in enumerate(chunks):
+                futures.append(executor.submit(self.send_part, client, index, chunk))
                 pending.add(futures[-1])
                 if len(pending) == CONCURRENT_PART_COUNT:
                     finished, pending = wait(pending, return_when=FIRST_COMPLETED)
@@ -36,8 +36,9 @@ class MultipartUpload(msgspec.Struct, frozen=True):
                         future.result()
         return [future.result() for future in futures]
 
-    def complete(self, client: SdkClient, parts: list[dict[str, Any]], **condition: str) -> Any:
+    def complete(self, client: SdkClient, tags: Sequence[str], **condition: str) -> Any:
         """Create the object, and return the response."""
+        parts = [{"PartNumber": index + 1, "ETag": tag} for index, tag in enumerate(tags)]
         return client.call(
             "complete_multipart_upload",
             **self._identify(),

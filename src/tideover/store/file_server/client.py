@@ -11,7 +11,9 @@ from urllib.parse import urlsplit
 import msgspec
 
 from tideover.errors import StoreError
-from tideover.store.base import Bytes, FileAttributes
+from tideover.store.base import Bytes, FileAttributes, GuardedFile, SharedUpload, UploadEndedError
+from tideover.store.contents import Content, ObjectRange, get_item_size
+from tideover.store.file_server import commands
 from tideover.store.file_server.signature import ACCESS_KEY_ID, derive_secret_key
 from tideover.store.keys import STAGING_DIRECTORY_NAME, InvalidKeyError
 from tideover.store.s3 import RequestLimits, S3Store, split_into_chunks
@@ -20,6 +22,7 @@ from tideover.store.s3_settings import (
     CONCURRENT_PART_COUNT,
     CREATE_JOB_KEY,
     DELETE_OBJECTS_KEY,
+    GUARDED_COMMAND_KEY,
     MOVE_SPECIAL_FILES_KEY,
     PART_SIZE,
     SET_ATTRIBUTES_KEY,
@@ -34,6 +37,7 @@ UPLOAD_LIMITS = RequestLimits(read_timeout_seconds=600, retry_count=3, retry_win
 COPY_LIMITS = RequestLimits(read_timeout_seconds=600, retry_count=0, retry_window_seconds=0)
 DELETION_BATCH_SIZE = 256
 ATTRIBUTES_BATCH_SIZE = 1024
+MAX_COMMAND_BYTES = 2 * PART_SIZE
 
 
 class FileServerStore(S3Store):
@@ -72,6 +76,7 @@ class FileServerStore(S3Store):
         hint = "TIDEOVER_TOKEN or the token file must hold the file server's token"
         super().__init__(job_name, "", S3Settings(config, client_options, hint))
         self.name = f"{url}/{job_name}"
+        self._has_commands: bool | None = None
 
     def create_root(self) -> None:
         """Create the job's directory on the server if it is missing."""
@@ -113,6 +118,70 @@ class FileServerStore(S3Store):
             # After a failure here, the next fence deletes the staged object.
             with suppress(StoreError):
                 self._delete_paths(key, [staged_path])
+
+    def can_read_ranges(self) -> bool:
+        if self._has_commands is None:
+            try:
+                self._has_commands = self.compare_contents([]) == []
+            except InvalidKeyError:  # The server is of an earlier release.
+                self._has_commands = False
+        return self._has_commands
+
+    def compare_contents(self, ranges: Sequence[tuple[str, int, Content]]) -> list[bool]:
+        items = [(key, offset, list(content)) for key, offset, content in ranges]
+        return list(self._execute_command(commands.CompareContents(items)))
+
+    def put_guarded_files(
+        self, files: Sequence[GuardedFile], guard: Callable[[], bool], output_id: str = ""
+    ) -> list[bool]:
+        if not self.can_read_ranges():
+            return super().put_guarded_files(files, guard, output_id)
+        contents, is_passed = [file.content for file in files], False
+        batch_name = self._execute_command(commands.StageFiles(contents, output_id))
+        try:
+            is_passed = guard()
+        finally:
+            if not is_passed:
+                with suppress(StoreError):
+                    self._execute_command(commands.DiscardFiles(batch_name, len(files)))
+        if not is_passed:
+            return [False] * len(files)
+        items = [(file.key, file.attributes) for file in files]
+        return list(self._execute_command(commands.InstallFiles(batch_name, items)))
+
+    def create_upload(
+        self, key: str, byte_count: int, attributes: FileAttributes, output_id: str = ""
+    ) -> SharedUpload | None:
+        if not self.can_read_ranges():
+            return None
+        command = commands.CreateUpload(key, byte_count, attributes, output_id)
+        name, part_bytes = self._execute_command(command)
+        return SharedUpload(key, name, byte_count, part_bytes, attributes)
+
+    def write_part(self, upload: SharedUpload, index: int, content: Content) -> str:
+        offset, byte_count, items = index * upload.part_bytes, 0, list[bytes | ObjectRange]()
+        for item_count, item in enumerate(content, start=1):
+            items.append(item)
+            byte_count += get_item_size(item)
+            if byte_count >= MAX_COMMAND_BYTES or item_count == len(content):
+                if not self._execute_command(commands.WriteRange(upload, offset, items)):
+                    raise UploadEndedError(f"the upload of {upload.key!r} has ended")
+                offset, byte_count, items = offset + byte_count, 0, []
+        return ""
+
+    def complete_upload(
+        self, upload: SharedUpload, tags: Sequence[str], guard: Callable[[], bool]
+    ) -> bool:
+        return guard() and bool(self._execute_command(commands.CompleteUpload(upload)))
+
+    def _execute_command(self, command: commands.Command) -> Any:
+        body = msgspec.msgpack.encode(command)
+        with self._request("write", GUARDED_COMMAND_KEY, UPLOAD_LIMITS) as client:
+            tag = client.put(GUARDED_COMMAND_KEY, body, use_multipart=False)["e_tag"]
+        try:
+            return msgspec.json.decode(tag or "", type=tuple[Any])[0]
+        except msgspec.DecodeError as error:
+            raise StoreError(f"{self.name} has answered a command with {tag!r}") from error
 
     def set_attributes(self, attributes: Mapping[str, FileAttributes]) -> None:
         # A directory comes after its contents, whose creation changes its time.

@@ -20,11 +20,13 @@ from typing import TypeVar
 from urllib.parse import quote, unquote
 from xml.sax.saxutils import escape
 
+import msgspec
 from aiohttp import web
 
 from tideover.errors import ConfigurationError, StoreError
 from tideover.store.base import StoreFullError
 from tideover.store.commit_log import LOG_PREFIX
+from tideover.store.contents import InvalidSourceError
 from tideover.store.directory import DirectoryStore, MissingRootError, get_file_identity
 from tideover.store.file_server.replies import Reply, ReplyLog
 from tideover.store.file_server.signature import NONCE_HEADER, AuthenticationError, verify_signature
@@ -41,13 +43,14 @@ from tideover.store.keys import JOB_LIST_BUCKET, InvalidKeyError, is_job_name
 from tideover.store.s3_settings import (
     CREATE_JOB_KEY,
     DELETE_OBJECTS_KEY,
+    GUARDED_COMMAND_KEY,
     MOVE_SPECIAL_FILES_KEY,
     SET_ATTRIBUTES_KEY,
     SMALL_OBJECT_SIZE,
 )
 from tideover.store.throttle import FairThrottle
 
-LIST_PAGE_SIZE = 1000
+LIST_PAGE_SIZE = 10_000  # Each page reads and sorts the whole directory.
 _BODY_TIMEOUT_SECONDS = 120
 _SEND_TIMEOUT_SECONDS = 600
 _MAX_DOCUMENT_SIZE = 128 * MAX_PART_COUNT
@@ -79,6 +82,9 @@ class ServerState:
     )
     bulk_executor: ThreadPoolExecutor = field(
         default_factory=lambda: ThreadPoolExecutor(32, "store-bulk")
+    )
+    command_executor: ThreadPoolExecutor = field(
+        default_factory=lambda: ThreadPoolExecutor(8, "store-command")
     )
     # Many threads that list at once contend for the interpreter's lock, until all of them time out.
     listing_executor: ThreadPoolExecutor = field(
@@ -127,6 +133,8 @@ class RequestHandler:
             failure = RequestError(403, "AccessDenied", str(error))
         except RequestError as error:
             failure = error
+        except InvalidSourceError as error:
+            failure = RequestError(400, "InvalidSource", str(error))
         except MissingRootError as error:
             failure = RequestError(404, "NoSuchBucket", str(error))
         except (InvalidKeyError, ConfigurationError, UnicodeDecodeError) as error:
@@ -191,6 +199,10 @@ class RequestHandler:
                 document = await self._receive_document()
                 await self._run(lambda: _COMMANDS[key](bucket, document))
                 return web.Response(headers={"ETag": '"0"'})
+            case "PUT" if key == GUARDED_COMMAND_KEY:
+                execute = partial(bucket.execute_command, await self._receive_document())
+                result = await self._run(execute, self._state.command_executor)
+                return web.Response(headers={"ETag": msgspec.json.encode([result]).decode()})
             case "PUT" if "uploadId" in request.query:
                 return await self._put_part(self._get_upload(bucket, key))
             case "PUT" if "x-amz-copy-source" in request.headers:

@@ -109,6 +109,7 @@ async def _expire_uploads(state: ServerState) -> None:
 def _release_state(state: ServerState) -> None:
     state.small_executor.shutdown()
     state.bulk_executor.shutdown()
+    state.command_executor.shutdown(cancel_futures=True)
     state.listing_executor.shutdown()
     for upload in state.uploads.values():
         upload.abort()

@@ -8,17 +8,19 @@ import threading
 import time
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, nullcontext, suppress
-from io import FileIO
+from io import BufferedReader, FileIO
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
 from tideover.errors import ConfigurationError, CorruptDataError, StoreError
-from tideover.store.base import FileAttributes
+from tideover.store.base import FileAttributes, UploadEndedError
 from tideover.store.commit_log import JOB_KEY, CommitLog, fence_previous_job
+from tideover.store.contents import Content, ContentReader
 from tideover.store.deletions import delete_job_objects
 from tideover.store.directory import DirectoryStore
+from tideover.store.file_server import commands
 from tideover.store.heartbeats import HEARTBEAT_PREFIX
 from tideover.store.keys import (
     STAGING_DIRECTORY_NAME,
@@ -28,7 +30,7 @@ from tideover.store.keys import (
 )
 from tideover.store.output_access import OUTPUT_DIRECTORY_NAME
 from tideover.store.s3_settings import ATTRIBUTES_SEPARATOR, PART_SIZE
-from tideover.store.staging import GUARDED_PREFIX, StagedFile
+from tideover.store.staging import GUARDED_PREFIX, StagedFile, list_batch_names
 
 MAX_PART_COUNT = 500_000
 _STAGING_PREFIX = f"{STAGING_DIRECTORY_NAME}/"
@@ -41,6 +43,9 @@ _SOURCE_WITH_ATTRIBUTES = re.compile(
 )
 
 _Arguments = TypeVar("_Arguments")
+_command_decoder: msgspec.msgpack.Decoder[commands.Command] = msgspec.msgpack.Decoder(
+    commands.Command
+)
 
 
 class RequestError(Exception):
@@ -63,7 +68,7 @@ class Bucket:
         validate_job_name(job_name)
         self.store = DirectoryStore(directory / job_name)
         self._staging_store = DirectoryStore(self.store.staging_directory.path)
-        self._unsynced_keys: dict[threading.Event, str] = {}
+        self._unsynced_keys: dict[threading.Event, set[str]] = {}
         self._heartbeat_times: dict[str, float] = {}
 
     def note_request(self, method: str, key: str) -> None:
@@ -153,6 +158,48 @@ class Bucket:
         """Execute a write to `MOVE_SPECIAL_FILES_KEY`."""
         self.store.move_special_files(*_decode_arguments(document, tuple[str, str]))
 
+    def execute_command(self, document: bytes) -> object:
+        """Execute a write to `GUARDED_COMMAND_KEY`, and return its result."""
+        try:
+            command = _command_decoder.decode(document)
+        except msgspec.DecodeError as error:
+            raise RequestError(400, "InvalidRequest", f"invalid command: {error}") from error
+        store = self.store
+        match command:
+            case commands.StageFiles(contents, output_id):
+                return store.stage_files(contents, output_id)
+            case commands.InstallFiles(batch_name, files):
+                _validate_staged_name(batch_name)
+                with self._track_write(*(key for key, _ in files)):
+                    return store.install_files(batch_name, files)
+            case commands.DiscardFiles(batch_name, file_count):
+                _validate_staged_name(batch_name)
+                store.delete_incomplete_writes(list_batch_names(batch_name, file_count))
+                return None
+            case commands.CreateUpload(key, byte_count, attributes, output_id):
+                upload = store.create_upload(key, byte_count, attributes, output_id)
+                return upload.name, upload.part_bytes
+            case commands.WriteRange(upload, offset, content):
+                _validate_staged_name(upload.name)
+                with suppress(UploadEndedError):
+                    store.write_range(upload, offset, content)
+                    return True
+                return False
+            case commands.CompleteUpload(upload):
+                _validate_staged_name(upload.name)
+                with self._track_write(upload.key):
+                    return store.complete_upload(upload, (), lambda: True)
+            case commands.CompareContents(ranges):
+                reader = ContentReader(store.get)
+                return [self._has_content(reader, *item) for item in ranges]
+
+    def _has_content(self, reader: ContentReader, key: str, offset: int, content: Content) -> bool:
+        if (file := self.open_object(key)) is None:
+            return False
+        with BufferedReader(file) as stream:
+            stream.seek(offset)
+            return reader.has_content(stream.read, content)
+
     def list_page(
         self, prefix: str, start_after: str, is_recursive: bool, entry_count: int
     ) -> list[tuple[str, os.stat_result | None]]:
@@ -170,9 +217,12 @@ class Bucket:
         return list(page.items())
 
     @contextmanager
-    def _track_write(self, key: str) -> Iterator[None]:
+    def _track_write(self, *keys: str) -> Iterator[None]:
         is_synced = threading.Event()
-        self._unsynced_keys[is_synced] = key
+        # Heartbeats are hints and are rewritten all the time, so their readers do not wait.
+        self._unsynced_keys[is_synced] = {
+            key for key in keys if not key.startswith(HEARTBEAT_PREFIX)
+        }
         try:
             yield
         finally:
@@ -180,9 +230,8 @@ class Bucket:
             is_synced.set()
 
     def _wait_until_synced(self, keys: Collection[str]) -> None:
-        for is_synced, key in self._unsynced_keys.copy().items():
-            # Heartbeats are hints and are rewritten all the time, so their readers do not wait.
-            if key in keys and not key.startswith(HEARTBEAT_PREFIX):
+        for is_synced, unsynced_keys in self._unsynced_keys.copy().items():
+            if not unsynced_keys.isdisjoint(keys):
                 is_synced.wait()
 
     def _walk(self, prefix: str, start_after: str, is_recursive: bool) -> Iterator[str]:
@@ -340,6 +389,11 @@ def _decode_arguments(document: bytes, argument_type: type[_Arguments]) -> _Argu
         return msgspec.json.decode(document, type=argument_type)
     except msgspec.DecodeError as error:
         raise RequestError(400, "InvalidRequest", f"invalid list of keys: {error}") from error
+
+
+def _validate_staged_name(name: str) -> None:
+    if not (name.startswith(GUARDED_PREFIX) and _STAGED_NAME.fullmatch(name)):
+        raise RequestError(400, "InvalidRequest", f"{name!r} is not the name of a staged file")
 
 
 def _is_valid(name: str) -> bool:
