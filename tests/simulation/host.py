@@ -47,6 +47,7 @@ class Host:
         self.cache = {}
         self.corrupt_keys = set()
         self.slow_inbound_count = self.slow_outbound_count = 0
+        self._link_factor = world.scenario.link_factors[index % len(world.scenario.link_factors)]
         self.inbound = Link(lambda: self._get_link_seconds(self._is_inbound_slow()))
         self.outbound = Link(lambda: self._get_link_seconds(self._is_outbound_slow()))
         self._operations = {}
@@ -332,7 +333,8 @@ class Host:
 
     def _get_link_seconds(self, is_slow):
         scenario = self.world.scenario
-        return scenario.transfer_seconds * (scenario.slow_link_factor if is_slow else 1)
+        seconds = scenario.transfer_seconds * self._link_factor
+        return seconds * (scenario.slow_link_factor if is_slow else 1)
 
     def _list_store_links(self, link):
         """Without `is_link_shared`, each transfer has a node's link of its own."""

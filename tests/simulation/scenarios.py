@@ -118,6 +118,7 @@ class Scenario:
     slow_node_ids: tuple[str, ...] = ()
     slow_paths: tuple[tuple[str, str | None], ...] = ()
     slow_link_factor: float = 2.0
+    link_factors: tuple[float, ...] = (1.0,)  # Of `transfer_seconds`, for the nodes in turn.
     slow_cpu_ids: tuple[str, ...] | None = None  # With None, no node reports a speed.
     repair_transfer_count: int = 4  # The transfer times within which a lost copy is replaced.
     upload_seconds: float = 0.4
