@@ -5,8 +5,9 @@ import math
 import msgspec
 
 from tests.simulation.invariants import require
-from tests.simulation.links import Link
+from tests.simulation.links import EPSILON, Link
 from tests.simulation.ranks import Instance
+from tideover.agent.cache.fetch_meter import MIN_RATE_SECONDS
 from tideover.agent.cache.store_transfer import MAX_IN_FLIGHT_BYTES, MIN_MEASURED_SHARE
 from tideover.protocol import events, history, instructions
 from tideover.protocol.messages import (
@@ -52,6 +53,7 @@ class Host:
         self.outbound = Link(lambda: self._get_link_seconds(self._is_outbound_slow()))
         self._operations = {}
         self._upload_flows = {}
+        self._fetch_flows = {}
         self._pull_callbacks = {}
         self._store_error_time = -math.inf
         self._deferred_calls = []
@@ -172,12 +174,27 @@ class Host:
         if self._upload_flows:
             seconds = self._project_upload_seconds()
             measurements = msgspec.structs.replace(measurements, upload_seconds=seconds)
+        if self._fetch_flows:
+            times = self._project_fetch_times()
+            measurements = msgspec.structs.replace(measurements, fetch_times=times)
         if self._has_grown():
             seconds = self.inbound.get_bundle_seconds()
             measurements = msgspec.structs.replace(
                 measurements, transfer_seconds=seconds, has_grown=True
             )
         self.machine.handle(events.Sampled(progress, measurements, failure_count), now)
+
+    def _project_fetch_times(self):
+        """A flow goes on while its source is unreachable, but the driver would measure no rate."""
+        flows = self._fetch_flows.items()
+        self._fetch_flows = {key: item for key, item in flows if item[0].is_active()}
+        return tuple(
+            (key, (1 - flow.moved_share) / flow.rate)
+            for key, (flow, source) in self._fetch_flows.items()
+            if flow.elapsed_seconds > MIN_RATE_SECONDS and flow.moved_share < 1 - EPSILON
+            if source.is_alive and not source.pause_count
+            if self.world.network.can_exchange(self.id, source.id)
+        )
 
     def _project_upload_seconds(self):
         self._upload_flows = {
@@ -318,6 +335,8 @@ class Host:
             flow = self.world.flows.start_flow(delay, is_active, lambda: self.run(run), share)
             if kind == "upload":
                 self._upload_flows[key] = flow
+            elif kind == "fetch" and (source := arguments[0].source):
+                self._fetch_flows[key] = flow, self.world.hosts[source.node_id]
         else:
             self.call_later(delay, run)
 

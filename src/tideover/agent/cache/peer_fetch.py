@@ -10,6 +10,7 @@ import itertools
 import mmap
 import socket
 import threading
+import time
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterator
 from typing import TypeVar
@@ -20,6 +21,7 @@ from tideover.agent.cache.buffers import Buffer, get_capacity
 from tideover.agent.cache.bundle_pages import Batch, BundlePages, split_batches
 from tideover.agent.cache.bundles import Part, create_entries, list_parts
 from tideover.agent.cache.capacity import belongs_on_disk, check_replica_room
+from tideover.agent.cache.fetch_meter import FetchMeter
 from tideover.agent.cache.page_index import PageIds, Positions
 from tideover.agent.cache.page_store import create_scratch
 from tideover.agent.cache.peer_sender import (
@@ -60,6 +62,7 @@ class PeerFetch:
     ) -> None:
         self.buffers: dict[int, Buffer] = {}
         self.pages = BundlePages(context.cache.page_store.index)
+        self.meter = FetchMeter(0, time.monotonic())
         self._context = context
         self._key = key
         self._source = source
@@ -258,6 +261,7 @@ class PeerFetch:
             is_missing = store.index.get_locations(ids) == MISSING
             connection.sendall(encode_frame(PageOrder(piece_index, indices[is_missing].tobytes())))
             missing_ids: PageIds = ids[is_missing]
+            self._count_pages(connection, len(ids) - len(missing_ids))
             return missing_ids
 
         def receive_batches(connection: socket.socket, batches: Iterator[Batch]) -> None:
@@ -277,7 +281,12 @@ class PeerFetch:
         await self._add_streams(missing_bytes)
         if missing_count > store.memory_room_slots:
             await context.cache.wait_for_captures(context.network.timeout_seconds)
+        self.meter = FetchMeter(missing_count, time.monotonic())
         await self._run_streams(receive_batches, split_batches(selections, len(self._streams)))
+
+    def _count_pages(self, connection: socket.socket, page_count: int) -> None:
+        counts = self.meter.received_counts
+        counts[connection] = counts.get(connection, 0) + page_count
 
     def _receive_pages(self, connection: socket.socket, ids: PageIds, scratch: memoryview) -> None:
         context, store = self._context, self._context.cache.page_store
@@ -289,6 +298,7 @@ class PeerFetch:
                 context.inbound.consume(len(part) * PAGE_BYTES)
                 store.receive_pages(connection, part, digests[start:], scratch)
                 context.received_bytes += len(part) * PAGE_BYTES
+                self._count_pages(connection, len(part))
             store.confirm_pages(ids, slots)
         if self in context.cache.incoming_bytes:
             context.cache.incoming_bytes[self] -= len(ids) * PAGE_BYTES

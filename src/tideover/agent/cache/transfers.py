@@ -73,6 +73,15 @@ class Transfers:
         times = [item.meter.project_seconds(time.monotonic()) for item in self._uploads.values()]
         return max(times) if times and all(times) else 0.0
 
+    def project_fetch_times(self) -> tuple[tuple[BundleKey, float], ...]:
+        """See `Measurements.fetch_times`."""
+        return tuple(
+            (key, seconds)
+            for key, fetch in self._fetches.items()
+            if isinstance(fetch, PeerFetch)
+            and (seconds := fetch.meter.project_seconds(time.monotonic()))
+        )
+
     def add_sample(self, group: int, sample: FetchSample) -> None:
         """Record a completed fetch of a bundle of `group`."""
         self._last_samples[group] = sample

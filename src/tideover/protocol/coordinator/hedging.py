@@ -1,10 +1,11 @@
 """Orders a second copy of a bundle whose copy is late, so that one slow path delays no commit.
 
-Whichever copy ends first saves the bundle, and the other is cancelled. See
-journal/checkpoint-cost.md.
+Whichever copy ends first saves the bundle, and the other is cancelled. Both share the source's link,
+so a hedge runs only while it can win. See journal/replication-tail.md.
 """
 
 import itertools
+import math
 import statistics
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -23,6 +24,8 @@ from tideover.protocol.placement import get_partner_order
 LATE_FACTOR = 1.25
 # With no such time, it is late after this share of `max_loss_seconds`.
 LATE_SHARE = 0.25
+# A hedge moves a whole bundle, and gets half of its source's link if the late copy has as much.
+HEDGE_TIME_FACTOR = 2
 # A hedge that loses has only shared its source's link, so its group gets none for this long.
 BACKOFF_ATTEMPT_COUNT = 8
 
@@ -54,6 +57,7 @@ class Hedges:
     _median_bytes: int | None = None
     _are_all_late: bool = False
     _target_ids: dict[int, str] = field(default_factory=dict)
+    _withdrawn_groups: set[int] = field(default_factory=set)
     _late_ids: dict[int, list[str]] = field(default_factory=dict)
     _first_attempt_counts: dict[int, int] = field(default_factory=dict)
     _links: _Links | None = None  # Of one round, whose work would otherwise be quadratic.
@@ -64,6 +68,7 @@ class Hedges:
             self._attempt, self._median_seconds, self._target_ids = attempt, None, {}
             self._late_ids, self._median_bytes, self._are_all_late = {}, None, False
             self._attempt_count += 1
+            self._withdrawn_groups.clear()
         self._links = None
         self._close_hedges(attempt, unsaved_groups)
         if attempt.captured_at is None or not unsaved_groups:
@@ -84,8 +89,13 @@ class Hedges:
             is_late = self._are_all_late or self._is_late(attempt, group, LATE_FACTOR)
             is_allowed = self._attempt_count >= self._first_attempt_counts.get(group, 0)
             is_allowed |= is_waiting and is_half_saved
-            if group in self._target_ids or (is_late and is_allowed):
+            if not (group in self._target_ids or (is_late and is_allowed)):
+                continue
+            if is_waiting or self._can_win(attempt, group):
                 self._order_copy(attempt, group)
+            elif self._target_ids.pop(group, None):
+                self._withdrawn_groups.add(group)
+                del self._late_ids[group]
 
     def list_slow_sources(self) -> list[Member]:
         """Return the nodes whose bundle has reached neither its partner nor its hedge's target."""
@@ -99,14 +109,32 @@ class Hedges:
         )
         return [members[0] for members in holders if len(members) == 1 and members[0].is_safe]
 
+    def _can_win(self, attempt: Attempt, group: int) -> bool:
+        """Return whether a hedge may end before the late copy. That may have no rate."""
+        key, members = (attempt.checkpoint_id, group), self._members
+        self._links = links = self._links or self._index_links()
+        copies = members.get_copies(key)
+        late_targets = [member for member in links.receivers[key] if member not in copies]
+        late_times = (_get_remaining_seconds(item, key) or math.inf for item in late_targets)
+        late_seconds = max(late_times, default=math.inf)
+        if target := members.by_node.get(self._target_ids.get(group, "")):
+            return (_get_remaining_seconds(target, key) or 0.0) <= late_seconds
+        if group in self._withdrawn_groups:
+            return late_seconds == math.inf
+        whole_seconds = self._costs.median_latency_seconds * self._get_size_factor(attempt, group)
+        return late_seconds > HEDGE_TIME_FACTOR * whole_seconds
+
+    def _get_size_factor(self, attempt: Attempt, group: int) -> float:
+        if self._median_bytes is None:
+            byte_counts = (item.byte_count for item in attempt.summaries.values())
+            self._median_bytes = max(1, statistics.median_low(byte_counts))
+        return max(1.0, attempt.summaries[group].byte_count / self._median_bytes)
+
     def _is_late(self, attempt: Attempt, group: int, factor: float) -> bool:
         """Return whether the copy has taken `factor` times the median, for the bundle's size."""
         if attempt.captured_at is None or self._median_seconds is None:
             return False
-        if self._median_bytes is None:
-            byte_counts = (item.byte_count for item in attempt.summaries.values())
-            self._median_bytes = max(1, statistics.median_low(byte_counts))
-        size_factor = max(1.0, attempt.summaries[group].byte_count / self._median_bytes)
+        size_factor = self._get_size_factor(attempt, group)
         min_seconds = self._median_seconds + self._environment.parameters.heartbeat_seconds
         seconds = max(min_seconds, factor * size_factor * self._median_seconds)
         return self._environment.now - attempt.captured_at >= seconds
@@ -175,3 +203,8 @@ class Hedges:
             return None
         self._late_ids[key[1]] = [member.node_id for member in late_targets]
         return target.node_id
+
+
+def _get_remaining_seconds(member: Member, key: BundleKey) -> float | None:
+    """Return the projected time of the member's fetch of `key`, if a current report has one."""
+    return None if member.is_suspected else dict(member.measurements.fetch_times).get(key)

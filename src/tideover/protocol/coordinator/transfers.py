@@ -67,6 +67,8 @@ class Transfers:
     _previous_workers: dict[tuple[str, BundleKey], str] = field(default_factory=dict)
     _urgent_uploads: set[BundleKey] = field(default_factory=set)
     _deferrable: set[tuple[str, BundleKey]] = field(default_factory=set)
+    _background: dict[tuple[str, BundleKey], None] = field(default_factory=dict)
+    _started_background: set[tuple[str, BundleKey]] = field(default_factory=set)
     _load_source_ids: set[str] = field(default_factory=set)
     _reserved_ids: set[str] = field(default_factory=set)
     _sole_upload_id: str | None = None
@@ -85,6 +87,7 @@ class Transfers:
             self.publications,
             self.needed_ids,
             self._deferrable,
+            self._background,
             self._load_source_ids,
             self._reserved_ids,
             self._urgent_uploads,
@@ -122,6 +125,7 @@ class Transfers:
             if first_copies.is_link_used(node_id) or node_id in self._reserved_ids:
                 self.fetches[node_id].pop(key, None)
         self._order_repairs(uploader_ids)
+        self._delay_background_copies()
         if first_copies.copies or uploader_ids:
             self._withdraw_busy_sources(uploader_ids)
         for key, copy in (*first_copies.stuck_copies.items(), *first_copies.copies.items()):
@@ -135,6 +139,23 @@ class Transfers:
             self.fetches[copy.target_id] = {
                 key: order for key, order in self.fetches[copy.target_id].items() if key == copy.key
             }
+
+    def _delay_background_copies(self) -> None:
+        """One starts only on idle links. It then goes on, since they may never be idle for long."""
+        previous, self._started_background = self._started_background, set()
+        waiting = {}
+        for node_id, key in self._background:
+            if (node_id, key) in previous and key in self.fetches[node_id]:
+                self._started_background.add((node_id, key))
+            elif order := self.fetches[node_id].pop(key, None):
+                waiting[node_id, key] = order
+        all_orders = (orders.values() for orders in self.fetches.values() if waiting)
+        busy_sources = {order.sources[0] for orders in all_orders for order in orders}
+        for (node_id, key), order in waiting.items():
+            if not (self.fetches[node_id] or order.sources[0] in busy_sources):
+                self.fetches[node_id][key] = order
+                self._started_background.add((node_id, key))
+                busy_sources.add(order.sources[0])
 
     def _order_repairs(self, uploader_ids: set[str]) -> None:
         """They yield to first copies, and to loads on their targets."""
@@ -227,12 +248,14 @@ class Transfers:
         is_lazy: bool = False,
         is_repair: bool = False,
         is_awaited: bool = False,
+        is_background: bool = False,
     ) -> None:
         """Order the copies that the bundle lacks to be saved without any warned node.
 
         With `is_lazy`, the copy on a warned node is replaced only when that node is about to go. A
         lost copy then waits only for a load from the same holder, which would take twice as long.
         With `is_repair`, `Repairs` schedules the copies in a burst. `is_awaited` is as there.
+        With `is_background`, a further copy lets those of other checkpoints go first.
         """
         if self._redundancy.is_saved(key, digest):
             return
@@ -264,6 +287,8 @@ class Transfers:
                 continue
             if key not in self.fetches[node_id]:
                 self._deferrable.add((node_id, key))
+                if is_background and safe_count:
+                    self._background[node_id, key] = None
             self.fetch(node_id, key, digest)
 
     def has_repairs(self) -> bool:
