@@ -56,7 +56,7 @@ def create_scenario(node_count, seed, has_faults):
 
 
 def list_copy_times(entries):
-    """Yield for each commit its time, and the sorted seconds from its capture to each first copy."""
+    """Yield for each commit its time, and the sorted seconds from its capture to each copy."""
     captured_at, seconds = {}, defaultdict(dict)
     for entry in entries:
         if isinstance(entry, history.Captured):
@@ -64,9 +64,10 @@ def list_copy_times(entries):
         elif isinstance(entry, history.BundleHeld) and entry.source != "capture":
             elapsed_seconds = entry.time - captured_at[entry.checkpoint_id]
             seconds[entry.checkpoint_id].setdefault(entry.group, elapsed_seconds)
-        elif isinstance(entry, history.RecordAppended) and entry.level == "memory" and entry.step:
-            if entry.kind == "commit":
+        elif isinstance(entry, history.RecordAppended) and entry.kind == "commit":
+            if entry.level == "memory" and entry.step:
                 yield entry.time, sorted(seconds[entry.checkpoint_id].values())
+            seconds.pop(entry.checkpoint_id, None)
 
 
 def measure_recovery(entries):

@@ -66,6 +66,18 @@ def test_slow_source_is_not_hedged_again_after_a_hedge_has_lost():
     assert max(latencies) < 5.5
 
 
+def test_copy_that_ends_before_a_whole_one_could_is_not_hedged():
+    """A hedge would halve the rest of the slowest link's copy, which takes 1.8 transfers."""
+    world = run_job(link_factors=(1, 1, 1, 1, 1, 1.8, 1), is_link_shared=True)
+    assert len(list_latencies(world)) >= 3
+    assert max(list_latencies(world)) < 1.85
+
+
+def test_hedge_that_cannot_win_is_withdrawn():
+    world = run_job(link_factors=(1, 1, 1, 1, 1, 4, 1), is_link_shared=True)
+    assert max(list_latencies(world)) < 4.3
+
+
 def test_node_that_lost_to_a_hedge_gets_no_first_copy():
     notice = Fault(130, "reclaim", "node-0", 30)
     world = run_job(notice, slow_node_ids=("node-5",), spare_count=0, boot_seconds=60)

@@ -627,6 +627,7 @@ class Delegation(Message, frozen=True):
         fault_counts: The coordinator may be among the nodes that it has evicted for a fault.
         paused_at_id: The hold from which a running recovery repeats no step.
         departed_ids: The nodes that the groups of that recovery have left.
+        replication_seconds: See `Costs`. It sets the margin of the notices that follow.
     """
 
     leader: Leader
@@ -642,6 +643,7 @@ class Delegation(Message, frozen=True):
     switch: Hold | None = None
     paused_at_id: str | None = None
     departed_ids: dict[int, str] = msgspec.field(default_factory=dict)
+    replication_seconds: float = 0.0
 
 
 ControlMessage = (

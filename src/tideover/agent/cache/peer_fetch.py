@@ -279,8 +279,8 @@ class PeerFetch:
         missing_bytes = missing_count * PAGE_BYTES
         check_replica_room(context, self, self._key[1], self._piece_bytes + missing_bytes)
         await self._add_streams(missing_bytes)
-        if missing_count > store.memory_room_slots:
-            await context.cache.wait_for_captures(context.network.timeout_seconds)
+        # The whole job waits for a capture, whose slots and cores the pages would take.
+        await context.cache.wait_for_captures(context.network.timeout_seconds)
         self.meter = FetchMeter(missing_count, time.monotonic())
         await self._run_streams(receive_batches, split_batches(selections, len(self._streams)))
 

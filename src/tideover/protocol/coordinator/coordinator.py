@@ -363,6 +363,7 @@ class Coordinator:
         self._evacuation.adopt_order(delegation.evacuation)
         self._first_copies.adopt_copies(delegation.first_copies)
         self._recovery.adopt_pause(delegation.paused_at_id, delegation.departed_ids)
+        self._costs.note_replication(delegation.replication_seconds)
         self._takeovers.adopt_states(delegation.takeovers)
         self._departures.quarantine_nodes(delegation.quarantined_ids)
 
@@ -406,6 +407,7 @@ class Coordinator:
             tuple(self._first_copies.copies.values()),
             self._checkpoints.export_switch(),
             *self._recovery.export_pause(),
+            self._costs.replication_seconds,
         )
         environment.output.append(Send(member.connection_id, delegation))
         return True

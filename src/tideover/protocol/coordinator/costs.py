@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Member, Members
+from tideover.protocol.identifiers import BundleKey
 from tideover.protocol.messages import Measurements
 from tideover.protocol.parameters import Parameters
 from tideover.protocol.takeover_policy import (
@@ -23,6 +24,11 @@ SLOW_TRANSFER_FACTOR = 2
 
 # The phases of a cut, for each of which the coordinator waits for all groups.
 CUT_ROUND_TRIP_COUNT = 4
+
+
+def get_remaining_seconds(member: Member, key: BundleKey) -> float | None:
+    """Return the projected time of the member's fetch of `key`, if a current report has one."""
+    return None if member.is_suspected else dict(member.measurements.fetch_times).get(key)
 
 
 @dataclass(eq=False)
@@ -158,6 +164,11 @@ class Costs:
         max_seconds = SLOW_TRANSFER_FACTOR * self._median_transfer_seconds
         is_noted = member.node_id in self._slow_ids or member.node_id in self.late_standby_ids
         return member.measurements.transfer_seconds > max_seconds or is_noted
+
+    def is_fetch_slow(self, member: Member, key: BundleKey) -> bool:
+        """Return whether the rest of the member's fetch takes far longer than a usual whole one."""
+        seconds = get_remaining_seconds(member, key) or 0.0
+        return seconds > SLOW_TRANSFER_FACTOR * self.median_latency_seconds
 
     def note_slow_nodes(self, node_ids: set[str]) -> None:
         """These nodes lost to a hedge in the last checkpoint, so they have measured no time."""

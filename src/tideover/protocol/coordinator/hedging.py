@@ -1,7 +1,7 @@
 """Orders a second copy of a bundle whose copy is late, so that one slow path delays no commit.
 
-Whichever copy ends first saves the bundle, and the other is cancelled. Both share the source's link,
-so a hedge runs only while it can win. See journal/replication-tail.md.
+Whichever copy ends first saves the bundle, and the other is cancelled. Both share the source's
+link, so a hedge runs only while it can win. See journal/replication-tail.md.
 """
 
 import itertools
@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from tideover.protocol.coordinator.checkpoint import Attempt, Checkpoints
-from tideover.protocol.coordinator.costs import SLOW_TRANSFER_FACTOR, Costs
+from tideover.protocol.coordinator.costs import SLOW_TRANSFER_FACTOR, Costs, get_remaining_seconds
 from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.coordinator.loss_bound import LossBound
 from tideover.protocol.coordinator.membership import Member, Members
@@ -115,10 +115,10 @@ class Hedges:
         self._links = links = self._links or self._index_links()
         copies = members.get_copies(key)
         late_targets = [member for member in links.receivers[key] if member not in copies]
-        late_times = (_get_remaining_seconds(item, key) or math.inf for item in late_targets)
+        late_times = (get_remaining_seconds(item, key) or math.inf for item in late_targets)
         late_seconds = max(late_times, default=math.inf)
         if target := members.by_node.get(self._target_ids.get(group, "")):
-            return (_get_remaining_seconds(target, key) or 0.0) <= late_seconds
+            return (get_remaining_seconds(target, key) or 0.0) <= late_seconds
         if group in self._withdrawn_groups:
             return late_seconds == math.inf
         whole_seconds = self._costs.median_latency_seconds * self._get_size_factor(attempt, group)
@@ -203,8 +203,3 @@ class Hedges:
             return None
         self._late_ids[key[1]] = [member.node_id for member in late_targets]
         return target.node_id
-
-
-def _get_remaining_seconds(member: Member, key: BundleKey) -> float | None:
-    """Return the projected time of the member's fetch of `key`, if a current report has one."""
-    return None if member.is_suspected else dict(member.measurements.fetch_times).get(key)

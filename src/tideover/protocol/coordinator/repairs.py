@@ -80,6 +80,14 @@ class Repairs:
             holders = [item for item in request.holders if not item.is_suspected] or request.holders
             holders = [item for item in holders if item.node_id not in blocked_ids]
             source, start_time = previous.get(subject, (None, now))
+            if (
+                source
+                and not source.is_safe
+                and self._costs.is_fetch_slow(request.target, request.key)
+            ):
+                holders = [
+                    item for item in holders if item.is_safe and item not in senders
+                ] or holders
             if source not in holders:
                 sources = [item for item in holders if item not in senders and self._has_time(item)]
                 if not sources or request.target in receivers:
