@@ -189,6 +189,8 @@ class AgentLink:
                 case messages.WriteBackMappings():
                     self._server.write_back_mappings(lambda: self._send(messages.MappingsWritten()))
                 case messages.TakeSnapshot():
+                    if not message.references:  # The ranks have exited.
+                        await self.host.finish_recording()
                     self._take_snapshot(message)
                 case messages.WritePiece():
                     await self._write_piece(message)

@@ -231,6 +231,20 @@ class GetSpan(Message, frozen=True):
     may_store: bool
 
 
+class FindSpans(Message, frozen=True):
+    """The reply lists those of `names` that have a record."""
+
+    scope: int
+    names: list[str]
+
+
+class RecordSpans(Message, frozen=True):
+    """The reply is empty. Each of `spans` is what a rank has read, with its blocks' digests."""
+
+    scope: int
+    spans: list[tuple[GetSpan, tuple[bytes, ...]]]
+
+
 class HashInputs(Message, frozen=True):
     """The reply is empty, and means that every input of the launch has its digests."""
 
@@ -264,6 +278,8 @@ StoreRequest = (
     | HashInputs
     | GetDirectory
     | GetSpan
+    | FindSpans
+    | RecordSpans
     | ListInbox
     | GetInboxFile
     | GetInboxEntry

@@ -140,6 +140,10 @@ class StoreRequests:
                 return self._get_registry(scope).get_directory(path, name, is_private=is_private)
             case messages.GetSpan(scope, path, entry, index, may_store):
                 return self._get_registry(scope).get_span(path, entry, index, may_store=may_store)
+            case messages.FindSpans(scope, names):
+                return msgspec.msgpack.encode(self._get_registry(scope).filter_span_names(names))
+            case messages.RecordSpans(scope, spans) if not self._is_shadow:
+                self._get_registry(scope).record_spans(spans)
             case messages.ListInbox():
                 return msgspec.msgpack.encode(list_inbox(context.store, self._settings))
             case messages.GetInboxFile(scope, path, known):

@@ -154,9 +154,13 @@ def _iterate_entries(
     for parent, name in map(os.path.split, found_paths):
         found_names[parent].append(name)
     pending, known_paths = list(roots), set(roots)
+    nested: defaultdict[bytes, list[InputDirectory]] = defaultdict(list)
     while pending:
         path = pending.pop()
-        directories = read_directories(path, b"")
+        directories = read_directories(path, b"") + nested.pop(path, [])
+        for directory in directories:
+            for name, subdirectory in directory.subdirectories.items():
+                nested[os.path.join(path, name)].append(subdirectory)
         if not all(item.is_listable for item in directories):
             for name in filter(None, found_names[path]):
                 directories += read_directories(path, name)

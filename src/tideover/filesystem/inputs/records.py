@@ -23,6 +23,7 @@ class InputEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
         span_digests: If not empty, the digest of each span's block digests.
         inbox_digests: For a file from the inbox, the chunks of its blocks.
         link_paths: For a file with several names in the shared directories, all of them, sorted.
+        block_digests: For installed code with `span_digests`, the digest of each block.
     """
 
     mode: int
@@ -37,13 +38,18 @@ class InputEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     link_paths: tuple[bytes, ...] = ()
     extended_attributes: ExtendedAttributes = ()
     link_count: int = 1
+    block_digests: tuple[bytes, ...] = ()
 
 
 class InputDirectory(msgspec.Struct, array_like=True):
-    """A directory that `is_listable` has no other names than those of `entries`."""
+    """A directory that `is_listable` has no other names than those of `entries`.
+
+    Those in `subdirectories` have no record of their own.
+    """
 
     entries: dict[bytes, InputEntry]
     is_listable: bool = True
+    subdirectories: "dict[bytes, InputDirectory]" = {}
 
 
 class InputSpan(msgspec.Struct, frozen=True, array_like=True):

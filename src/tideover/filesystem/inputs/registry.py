@@ -11,10 +11,12 @@ import stat
 import threading
 import time
 from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
 from tideover.errors import ProgramError
+from tideover.filesystem.agent_messages import GetSpan
 from tideover.filesystem.content.chunks import compute_digest, download_chunk, upload_chunk
 from tideover.filesystem.content.extents import split_range
 from tideover.filesystem.content.stored_records import (
@@ -23,6 +25,7 @@ from tideover.filesystem.content.stored_records import (
     read_or_create_record,
     read_record,
 )
+from tideover.filesystem.inputs.code_files import scan_code_tree
 from tideover.filesystem.inputs.inbox_copies import InboxCopies
 from tideover.filesystem.inputs.records import (
     SPAN_BLOCK_COUNT,
@@ -47,6 +50,7 @@ from tideover.filesystem.settings import FileServerSettings
 from tideover.store.base import Store
 
 BATCH_SPAN_COUNT = 16
+RECORDING_THREAD_COUNT = 8
 MAX_UNCOORDINATED_GROUP_COUNT = 4
 FIRST_POLL_SECONDS, CREATOR_TIMEOUT_SECONDS = 0.05, 2.0
 
@@ -101,7 +105,12 @@ class InputRegistry:
         """
         if not name and (indexed := self.create_index().get(path)) is not None:
             return bytes(indexed)
-        scan = functools.partial(scan_directory, path, name, self._hidden_paths)
+        home = os.fsencode(self._settings.home_directory or "/")
+
+        def scan() -> InputDirectory:
+            if name or is_below(home, [path]):
+                return scan_directory(path, name, self._hidden_paths)
+            return scan_code_tree(path, self._hidden_paths, self._may_nest)
 
         def scan_private() -> InputDirectory:
             return scan() if os.path.isdir(path) else InputDirectory({})
@@ -117,7 +126,6 @@ class InputRegistry:
             entries |= {key: item for key, item in own_entries.items() if key[:1] == b"."}
             return InputDirectory(entries, shared.is_listable)
 
-        home = os.fsencode(self._settings.home_directory or "/")
         key = self._get_directory_key(self._settings.group, path, name)
         if is_private:
             return read_or_create_record(self._store, key, scan_private)
@@ -151,6 +159,25 @@ class InputRegistry:
                 span = InputSpan(tuple(map(self._upload_block, blocks)), is_stored=True)
                 put_record(self._store, key, span)
         return msgspec.msgpack.encode(span)
+
+    def filter_span_names(self, names: Iterable[str]) -> list[str]:
+        """Return those that have a record, after one listing."""
+        keys = set(self._store.list_keys(f"{self._prefix}/spans"))
+        return [name for name in names if f"{self._prefix}/spans/{name}" in keys]
+
+    def record_spans(self, spans: list[tuple[GetSpan, tuple[bytes, ...]]]) -> None:
+        """Record spans after their use. One that has changed since has only its digests."""
+
+        def record_span(span: GetSpan, digests: tuple[bytes, ...]) -> None:
+            try:
+                self.get_span(span.path, span.entry, span.index, may_store=span.may_store)
+            except ProgramError:
+                key = f"{self._prefix}/spans/{get_span_name(span.path, span.entry, span.index)}"
+                if digests:
+                    read_or_create_record(self._store, key, lambda: InputSpan(digests, False))
+
+        with ThreadPoolExecutor(RECORDING_THREAD_COUNT, "tideover-inputs") as executor:
+            list(executor.map(lambda item: record_span(*item), spans))
 
     def find_span(self, path: bytes, entry: InputEntry, index: int) -> InputSpan | None:
         """Return the record of a span if the job has read it. Create none."""
@@ -226,6 +253,16 @@ class InputRegistry:
         is_directory = (entry := self.find_status(path)) and stat.S_ISDIR(entry.mode)
         return self._find_directory(path, b"").entries if is_directory else {}
 
+    def _may_nest(self, path: bytes) -> bool:
+        """Return whether no other record, and no directory of the settings, is at `path`."""
+        settings = self._settings
+        anchors = (
+            *settings.shared_directories,
+            *settings.private_directories,
+            *settings.read_only_directories,
+        )
+        return path not in self.create_index() and os.fsdecode(path) not in anchors
+
     def _wait_for_creator(self, name: str, key: str) -> bytes | None:
         """Return the record `key`, or None if this group is the first to ask, or after a timeout.
 
@@ -250,6 +287,11 @@ class InputRegistry:
         """The group's own record comes first, since its node may have had other settings."""
         data = None
         if name or path not in self.create_index():
+            parent, own_name = os.path.split(path)
+            if not name and own_name and self._may_nest(path):
+                siblings = self._find_directory(parent, b"").subdirectories
+                if own_name in siblings:
+                    return siblings[own_name]
             key = self._get_directory_key(self._settings.group, path, name)
             data = read_record(self._store, key)
         is_private = is_private_path(path, self._settings)

@@ -2,10 +2,12 @@
 
 import contextlib
 import functools
+import itertools
 import os
 import stat
 from collections import defaultdict, deque
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import xxhash
@@ -26,9 +28,10 @@ from tideover.filesystem.inputs.records import (
 )
 from tideover.filesystem.records import USER_NAME_PREFIX, ExtendedAttributes
 
-# At a launch, the smallest files are hashed up to these totals.
+# For one record, the smallest files are hashed up to these totals.
 MAX_HASHED_BYTES = 512 << 20
 MAX_HASHED_FILE_COUNT = 20_000
+HASHING_THREAD_COUNT = 4
 # A link may lead to a whole file system. Directories beyond this are recorded at their first use.
 MAX_LINKED_ENTRY_COUNT = 100_000
 
@@ -91,7 +94,7 @@ def scan_trees(
             entry_count += add_directory(path, targets)
         elif os.path.exists(path):
             entry_count += add_directory(os.path.dirname(path), deque())
-    _hash_smallest_files(directories)
+    hash_smallest_files(directories)
     return directories
 
 
@@ -191,23 +194,40 @@ def _record_hard_links(directories: dict[bytes, InputDirectory]) -> None:
             entries[name] = replace(entries[name], link_paths=link_paths)
 
 
-def _hash_smallest_files(directories: dict[bytes, InputDirectory]) -> None:
+def hash_smallest_files(
+    directories: dict[bytes, InputDirectory],
+    is_selected: Callable[[InputDirectory, bytes], bool] = lambda directory, name: True,
+    *,
+    keeps_block_digests: bool = False,
+) -> None:
     """With its digests, a file may be replaced by any copy."""
     files = sorted(
         (entry.size, path, name)
         for path, directory in directories.items()
         for name, entry in directory.entries.items()
-        if entry.is_readable and entry.size
-    )
-    byte_count = 0
-    for size, path, name in files[:MAX_HASHED_FILE_COUNT]:
-        if (byte_count := byte_count + size) > MAX_HASHED_BYTES:
-            break
+        if entry.is_readable and entry.size and is_selected(directory, name)
+    )[:MAX_HASHED_FILE_COUNT]
+    totals = itertools.accumulate(size for size, _, _ in files)
+    files = files[: sum(total <= MAX_HASHED_BYTES for total in totals)]
+
+    def hash_file(size: int, path: bytes, name: bytes) -> None:
         entries, file_path = directories[path].entries, os.path.join(path, name)
         # A file that is being written, such as a log, stops the job only if the program reads it.
         with contextlib.suppress(ProgramError):
             spans = (
                 read_span(file_path, entries[name], item) for item in range(-(-size // SPAN_BYTES))
             )
-            digests = tuple(map(compute_span_digest, spans))
-            entries[name] = replace(entries[name], span_digests=digests)
+            digests = [tuple(map(compute_digest, blocks)) for blocks in spans]
+            entries[name] = replace(
+                entries[name],
+                span_digests=tuple(compute_digest(b"".join(item)) for item in digests),
+                block_digests=sum(digests, ()) if keeps_block_digests else (),
+            )
+
+    # Threads would mostly pass the GIL for the files of less than a block.
+    with ThreadPoolExecutor(HASHING_THREAD_COUNT, "tideover-hashing") as executor:
+        futures = [executor.submit(hash_file, *item) for item in files if item[0] >= BLOCK_BYTES]
+        for item in files[: len(files) - len(futures)]:
+            hash_file(*item)
+    for future in futures:
+        future.result()

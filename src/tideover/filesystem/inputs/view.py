@@ -14,8 +14,9 @@ from tideover.errors import CorruptDataError, ProgramError
 from tideover.filesystem import agent_messages as messages
 from tideover.filesystem.content.chunk_pool import CallAgent
 from tideover.filesystem.content.chunks import compute_digest
-from tideover.filesystem.content.extents import split_range
+from tideover.filesystem.content.extents import BLOCK_BYTES, split_range
 from tideover.filesystem.content.shared_calls import SharedCalls
+from tideover.filesystem.inputs.code_files import is_bytecode_path, is_installed_code
 from tideover.filesystem.inputs.inbox import InboxRecords, InboxView
 from tideover.filesystem.inputs.new_files import NewFileWatch
 from tideover.filesystem.inputs.records import (
@@ -30,7 +31,8 @@ from tideover.filesystem.inputs.records import (
     is_below,
     read_verified_block,
 )
-from tideover.filesystem.inputs.scanner import read_span
+from tideover.filesystem.inputs.registry import MAX_UNCOORDINATED_GROUP_COUNT
+from tideover.filesystem.inputs.scanner import read_span, scan_directory
 from tideover.filesystem.layout import is_private_path
 from tideover.filesystem.settings import SHARED_MEMORY_DIRECTORY, FileServerSettings
 from tideover.filesystem.waits import Waits
@@ -42,10 +44,14 @@ _SpanKey = tuple[bytes, InputEntry, int]  # The file's path and record, and the 
 MAX_STORED_BYTES = 256 << 20
 MAX_TINY_BYTES = 64 << 10
 MAX_SAVED_SPAN_COUNT = 4096
-CACHED_BLOCK_COUNT = 8
+CACHED_BLOCK_COUNT = 16
 MAX_PROBLEM_COUNT = 5
 # After this time, a span whose digest is in the index is read first and recorded later.
 SPAN_TIMEOUT_SECONDS = 2.0
+# In a large job, each later group leaves its spans to the earlier ones for so long.
+RECORDING_DELAY_SECONDS, RECORDING_DELAY_SECONDS_PER_GROUP = 2.0, 0.05
+MAX_UNLISTED_SPAN_COUNT = 2
+FINAL_RECORDING_TIMEOUT_SECONDS = 10.0
 
 _ROOT_ENTRY = InputEntry(stat.S_IFDIR | 0o755, 4096, 0)
 _EMPTY_DIRECTORY = InputDirectory({})
@@ -87,6 +93,7 @@ class HostView:
         self._span_reads: SharedCalls[_SpanKey, InputSpan] = SharedCalls()
         self._block_calls: SharedCalls[bytes, bytes] = SharedCalls()
         self._recording: asyncio.Task[None] | None = None
+        self._is_finishing = asyncio.Event()
         self._reported_paths: set[bytes] = set()
         self._new_files = NewFileWatch(self._report_new_file)
 
@@ -119,6 +126,13 @@ class HostView:
     def save(self) -> bytes:
         self._new_files.recheck_cached_paths()
         return msgspec.msgpack.encode(self._records)
+
+    async def finish_recording(self) -> None:
+        """Wait until the store has the spans that the ranks have read, or for a timeout."""
+        self._is_finishing.set()
+        if self._recording is not None:
+            await asyncio.wait([self._recording], timeout=FINAL_RECORDING_TIMEOUT_SECONDS)
+        self._is_finishing.clear()
 
     async def load_directory(self, path: bytes) -> None:
         """Fetch the record of `path` for the next two methods, which cannot give way to a freeze.
@@ -207,21 +221,44 @@ class HostView:
             entry = await self._find_entry(path)
             if entry is None or not stat.S_ISDIR(entry.mode):
                 return _EMPTY_DIRECTORY
+            parent, own_name = os.path.split(path)
+            if own_name and not name:
+                siblings = (await self._get_directory(parent, b"")).subdirectories
+                if own_name in siblings:
+                    return self._directories.setdefault((path, name), siblings[own_name])
         return await self._directory_calls.call((path, name), self._load_directory)
 
     async def _load_directory(self, key: tuple[bytes, bytes]) -> InputDirectory:
         if (data := self._records.directories.get(key)) is None:
             is_private = is_private_path(key[0], self._settings)
-            with self._waits.count_wait("store"):
-                data = await self._call_agent(messages.GetDirectory(self.scope, *key, is_private))
+            if is_private and is_bytecode_path(key[0]):
+                data = await asyncio.to_thread(self._scan_bytecode_directory, *key)
+            else:
+                with self._waits.count_wait("store"):
+                    request = messages.GetDirectory(self.scope, *key, is_private)
+                    data = await self._call_agent(request)
             self._records.directories[key] = data
         self._directories[key] = msgspec.msgpack.decode(data, type=InputDirectory)
         return self._directories[key]
+
+    def _scan_bytecode_directory(self, path: bytes, name: bytes) -> bytes:
+        """Only the piece has this record. No other group and no publication uses that cache."""
+        if not os.path.isdir(path):
+            return msgspec.msgpack.encode(_EMPTY_DIRECTORY)
+        return msgspec.msgpack.encode(scan_directory(path, name, self._hidden_paths))
 
     async def _get_span(self, path: bytes, entry: InputEntry, index: int) -> InputSpan:
         key = path, entry, index
         if (span := self._records.spans.get(get_span_name(*key))) is not None:
             return self._cache_span(key, span)
+        if self._is_recorded_after_use(key):
+            if digests := entry.block_digests[index * SPAN_BLOCK_COUNT :][:SPAN_BLOCK_COUNT]:
+                return self._add_unrecorded_span(key, digests)
+            if entry.size <= BLOCK_BYTES:  # A thread would take longer than the read.
+                with contextlib.suppress(ProgramError):
+                    digest = compute_digest(block := read_span(*key)[0])
+                    self._cache_block(digest, block)
+                    return self._add_unrecorded_span(key, (digest,))
         return await self._waits.wait_for_store(self._span_reads.call(key, self._find_span))
 
     def _cache_span(self, key: _SpanKey, span: InputSpan) -> InputSpan:
@@ -232,44 +269,78 @@ class HostView:
             del spans[next(iter(spans))]
         return span
 
+    def _is_recorded_after_use(self, key: _SpanKey) -> bool:
+        """Installed code has a digest that all groups know, or belongs to this group alone."""
+        path, entry, _ = key
+        is_shared = is_below(path, self._shared_directories)
+        has_one_version = bool(entry.span_digests) or (is_bytecode_path(path) and not is_shared)
+        return has_one_version and is_installed_code(path, is_shared=is_shared)
+
     async def _find_span(self, key: _SpanKey) -> InputSpan:
-        """The index fixes the bytes of a file with digests, so those need no record beforehand."""
+        """The digests in a directory's record fix a file's bytes, even before a span's record."""
         unrecorded, name = self._records.unrecorded_spans, get_span_name(*key)
-        if not key[1].span_digests:
-            return await self._span_calls.call(key, self._load_span)
-        if not unrecorded:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(SPAN_TIMEOUT_SECONDS):
-                    return await self._span_calls.call(key, self._load_span)
+        if not self._is_recorded_after_use(key):
+            if not key[1].span_digests:
+                return await self._span_calls.call(key, self._load_span)
+            if all(map(self._is_recorded_after_use, unrecorded.values())):  # No timeout so far.
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(SPAN_TIMEOUT_SECONDS):
+                        return await self._span_calls.call(key, self._load_span)
         try:
             digests = await asyncio.to_thread(lambda: tuple(map(compute_digest, read_span(*key))))
         except ProgramError:  # The job may have a copy.
             return await self._span_calls.call(key, self._load_span)
-        if (span := self._records.spans.get(name)) is not None:
-            return span
-        unrecorded[name] = key
+        return self._records.spans.get(name) or self._add_unrecorded_span(key, digests)
+
+    def _add_unrecorded_span(self, key: _SpanKey, digests: tuple[bytes, ...]) -> InputSpan:
+        self._records.unrecorded_spans[get_span_name(*key)] = key
         self._start_recording()
         return self._cache_span(key, InputSpan(digests, is_stored=False))
 
     def _start_recording(self) -> None:
-        async def record_spans() -> None:
-            unrecorded = self._records.unrecorded_spans
-            while unrecorded:
-                name, key = next(iter(unrecorded.items()))
-                await self._span_calls.call(key, self._load_span)
-                del unrecorded[name]
-            self._recording = None
-
         if self._recording is None and self._records.unrecorded_spans:
-            self._recording = asyncio.get_running_loop().create_task(record_spans())
+            self._recording = asyncio.get_running_loop().create_task(self._record_spans())
 
-    async def _load_span(self, key: _SpanKey) -> InputSpan:
+    async def _record_spans(self) -> None:
+        unrecorded, spans = self._records.unrecorded_spans, self._records.spans
+        while unrecorded:
+            names = await self._wait_for_other_groups()
+            if not names:
+                names = list(unrecorded)
+                digests = [spans[name].digests if name in spans else () for name in names]
+                requests = [self._create_span_request(unrecorded[name]) for name in names]
+                items = list(zip(requests, digests, strict=True))
+                await self._call_agent(messages.RecordSpans(self.scope, items))
+            for name in names:
+                del unrecorded[name]
+        self._recording = None
+
+    async def _wait_for_other_groups(self) -> list[str]:
+        """Return the unrecorded spans that others have recorded, since all load the same code."""
+        settings, unrecorded = self._settings, self._records.unrecorded_spans
+        if self._is_first_group or settings.group_count <= MAX_UNCOORDINATED_GROUP_COUNT:
+            return []
+        seconds = RECORDING_DELAY_SECONDS + RECORDING_DELAY_SECONDS_PER_GROUP * settings.group
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._is_finishing.wait(), seconds)
+        if len(unrecorded) <= MAX_UNLISTED_SPAN_COUNT:
+            return []
+        data = await self._call_agent(messages.FindSpans(self.scope, list(unrecorded)))
+        return msgspec.msgpack.decode(data, type=list[str])
+
+    def _create_span_request(self, key: _SpanKey) -> messages.GetSpan:
         size = key[1].size
         has_room = self._records.stored_bytes + size <= MAX_STORED_BYTES
         may_store = size <= (SPAN_BYTES if has_room else MAX_TINY_BYTES)
         self._records.stored_bytes += size * may_store
-        data = await self._call_agent(messages.GetSpan(self.scope, *key, may_store))
-        return self._cache_span(key, msgspec.msgpack.decode(data, type=InputSpan))
+        return messages.GetSpan(self.scope, *key, may_store)
+
+    async def _load_span(self, key: _SpanKey) -> InputSpan:
+        data = await self._call_agent(self._create_span_request(key))
+        span = msgspec.msgpack.decode(data, type=InputSpan)
+        used = self._records.spans.get(get_span_name(*key))
+        # Another group's private file of this name, size and time may have other bytes.
+        return self._cache_span(key, used if used and used.digests != span.digests else span)
 
     async def _read_block(self, path: bytes, entry: InputEntry, index: int) -> bytes:
         span = None
@@ -280,13 +351,29 @@ class HostView:
             digest = span.digests[index % SPAN_BLOCK_COUNT]
         data = self._blocks.pop(digest, None)
         if data is None and span is not None:
-            data = await asyncio.to_thread(read_verified_block, path, entry, span, index)
+            data = await self._read_host_block(path, entry, span, index)
             if data is None:
                 self._report_once(path, "differs on this node; the ranks read the job's copy of it")
         if data is None:
             call = self._block_calls.call(digest, self._fetch_block)
             return await self._waits.wait_for_store(call)
         return self._cache_block(digest, data)
+
+    async def _read_host_block(
+        self, path: bytes, entry: InputEntry, span: InputSpan, index: int
+    ) -> bytes | None:
+        """Return None if only the store has it. It may have got a copy since the first read."""
+        try:
+            if entry.block_digests:  # The ranks that load it wait for each other's page faults.
+                return read_verified_block(path, entry, span, index)
+            return await asyncio.to_thread(read_verified_block, path, entry, span, index)
+        except ProgramError:
+            if entry.size > SPAN_BYTES:
+                raise
+            call = self._span_calls.call((path, entry, 0), self._load_span)
+            if (await self._waits.wait_for_store(call)).is_stored:
+                return None
+            raise
 
     async def _fetch_block(self, digest: bytes) -> bytes:
         return self._cache_block(digest, await self._call_agent(messages.FetchChunk(digest)))

@@ -1,0 +1,71 @@
+"""Records installed code in bulk, since a program loads hundreds of its files one after another.
+
+The names here decide only when a record is made. Every byte that a rank reads is verified.
+"""
+
+import os
+import re
+import stat
+from collections import deque
+from collections.abc import Callable, Collection
+
+from tideover.errors import ProgramError
+from tideover.filesystem.inputs.records import InputDirectory
+from tideover.filesystem.inputs.scanner import hash_smallest_files, scan_directory
+from tideover.filesystem.layout import BYTECODE_DIRECTORY_NAME
+
+MAX_NESTED_ENTRY_COUNT = 2000
+
+_LIBRARY_NAME = re.compile(rb".*\.so(\.\d+)*", re.DOTALL)
+_PACKAGE_MARKER = b"__init__.py"
+# Programs rarely import the tests of a package, and need few packages of a site's directory.
+_TEST_NAMES = (b"test", b"tests")
+_SITE_NAMES = (b"site-packages", b"dist-packages")
+
+
+def is_bytecode_path(path: bytes) -> bool:
+    return BYTECODE_DIRECTORY_NAME in path.split(b"/")
+
+
+def is_installed_code(path: bytes, *, is_shared: bool) -> bool:
+    """Return whether `path` is a library or a module, and not one of the launch directory's own."""
+    is_code = path.endswith((b".py", b".pyc")) or _LIBRARY_NAME.fullmatch(path) is not None
+    return is_code and (not is_shared or any(name in _SITE_NAMES for name in path.split(b"/")))
+
+
+def scan_code_tree(
+    path: bytes, hidden_paths: Collection[bytes], may_nest: Callable[[bytes], bool]
+) -> InputDirectory:
+    """Return the record of `path`, with the digests of its code and with its Python packages.
+
+    `may_nest` returns whether a directory's record may be part of its parent's.
+    """
+    directories = {path: scan_directory(path, b"", hidden_paths)}
+    has_modules = any(name.endswith(b".py") for name in directories[path].entries)
+    pending = deque([path] if has_modules and os.path.basename(path) not in _SITE_NAMES else [])
+    entry_count = 0
+    while pending:
+        parent = directories[parent_path := pending.popleft()]
+        for name, entry in parent.entries.items():
+            if not stat.S_ISDIR(entry.mode) or entry_count >= MAX_NESTED_ENTRY_COUNT:
+                continue
+            child = os.path.join(parent_path, name)
+            is_package = os.path.exists(os.path.join(child, _PACKAGE_MARKER))
+            if not is_package or name in _TEST_NAMES or not may_nest(child):
+                continue
+            try:
+                parent.subdirectories[name] = scan_directory(child, b"", hidden_paths)
+            except ProgramError:  # That stops the job only if the program uses the directory.
+                continue
+            directories[child] = parent.subdirectories[name]
+            entry_count += len(directories[child].entries)
+            pending.append(child)
+    hash_smallest_files(directories, _is_likely_loaded, keeps_block_digests=True)
+    return directories[path]
+
+
+def _is_likely_loaded(directory: InputDirectory, name: bytes) -> bool:
+    """Python does not read the source of a module whose bytecode it has."""
+    if name.endswith(b".py"):
+        return BYTECODE_DIRECTORY_NAME not in directory.entries
+    return _LIBRARY_NAME.fullmatch(name) is not None
