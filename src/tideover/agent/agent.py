@@ -400,6 +400,7 @@ class Agent:
             upload_seconds=self._transfers.upload_seconds,
             free_memory_bytes=self._resources.free_bytes,
             used_memory_bytes=self._resources.used_bytes,
+            is_preparing=self._resources.is_preparing,
             speed=self._resources.speed_meter.speed,
             checkpoint_seconds=self._ranks.slowdown.checkpoint_seconds,
             flush_share=self._ranks.slowdown.flush_share,

@@ -42,7 +42,9 @@ SANDBOX_BYTES = 96 << 20
 FLUSH_BUFFER_BYTES = MAX_IN_FLIGHT_BYTES
 # Ranks that have grown by less than this share count as unchanged.
 MIN_GROWTH_SHARE = 0.1
-# Of the free memory. The ranks may be about to allocate more.
+# A smaller growth delays no checkpoint: its slots are allocated within about 0.1 s.
+MIN_AWAITED_GROWTH_BYTES = 128 << 20
+# Of the free memory, for replicas. The ranks may be about to allocate more.
 MAX_RESERVED_SHARE = 0.25
 # A smaller cache, as a share of the node's memory, does not explain a kill.
 MIN_BLAMED_CACHE_SHARE = 0.05
@@ -82,6 +84,17 @@ class NodeResources:
         """The memory of the ranks and of the cache."""
         return self.rank_bytes + self._pool.memory_bytes
 
+    @property
+    def is_preparing(self) -> bool:
+        """Whether the ranks have grown, and the slots for their capture are not resident yet."""
+        cache = self._context.cache
+        growth_bytes = self.rank_bytes - self._reserved_rank_bytes
+        if self.is_restoring or growth_bytes <= MIN_GROWTH_SHARE * self.rank_bytes:
+            return False
+        return min(growth_bytes, self.rank_bytes - cache.count_own_bytes()) > (
+            MIN_AWAITED_GROWTH_BYTES
+        )
+
     async def run(self) -> None:
         """Sample until cancelled."""
         context, pool = self._context, self._pool
@@ -97,7 +110,8 @@ class NodeResources:
             if time.monotonic() - context.cache.active_at > MIN_QUIET_SECONDS:
                 await prepare_capture(context.cache)
                 await self._reserve_for_growth()
-            seconds = IDLE_SAMPLE_SECONDS if context.ticker.is_idle else SAMPLE_SECONDS
+            is_idle = context.ticker.is_idle and not (self.is_preparing or self._awaits_ranks())
+            seconds = IDLE_SAMPLE_SECONDS if is_idle else SAMPLE_SECONDS
             is_short = pool.memory_bytes > self.free_bytes
             await context.ticker.wait(SHORTAGE_SAMPLE_SECONDS if is_short else seconds)
 
@@ -146,11 +160,17 @@ class NodeResources:
         growth_bytes = rank_bytes - self._reserved_rank_bytes
         is_stable = rank_bytes <= (1 + MIN_GROWTH_SHARE) * previous_bytes
         if is_stable and growth_bytes > MIN_GROWTH_SHARE * rank_bytes and not self.is_restoring:
-            self._reserved_rank_bytes = rank_bytes
             new_bytes = max(0, rank_bytes - cache.count_own_bytes())
             byte_count = self._context.settings.parameters.replica_count * new_bytes
             byte_count = min(byte_count, int(MAX_RESERVED_SHARE * self.free_bytes))
-            await cache.reserve_slots(byte_count // PAGE_BYTES)
+            await cache.reserve_slots(max(new_bytes, byte_count) // PAGE_BYTES)
+            self._reserved_rank_bytes = rank_bytes
+
+    def _awaits_ranks(self) -> bool:
+        """Return whether no capture has had the ranks' pages yet, so that they may be growing."""
+        cache = self._context.cache
+        newest = map(cache.find_newest, cache.local_groups)
+        return any(bundle is None or not bundle.pages.state_bytes for bundle in newest)
 
     def _start_sharing_cores(self) -> None:
         if not self._is_sharing_cores and self._context.cache.cores.list_cpus():

@@ -442,6 +442,7 @@ class Measurements(Value, frozen=True):
         used_memory_bytes: That of the ranks and of the cache.
         has_grown: The departing node's ranks have allocated much memory since the newest commit,
             so `transfer_seconds` is extrapolated to their present size.
+        is_preparing: The node still allocates the slots for a capture of its grown ranks.
         fetch_times: The remaining seconds of each fetch whose pages arrive, at its recent rate.
     """
 
@@ -456,6 +457,7 @@ class Measurements(Value, frozen=True):
     used_memory_bytes: int = 0
     speed: CpuSpeed | None = None
     has_grown: bool = False
+    is_preparing: bool = False
     fetch_times: tuple[tuple[BundleKey, float], ...] = ()
 
 

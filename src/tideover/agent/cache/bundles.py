@@ -106,6 +106,7 @@ class BundleCache:
         self.handle_transfer_start: Callable[[], None] = lambda: None
         self.balance_lock = asyncio.Lock()
         self._submit = submit
+        self._allocation_ends: set[asyncio.Event] = set()  # Of the captures without a staging.
         self._has_new_capture = asyncio.Event()
 
     @contextlib.contextmanager
@@ -173,8 +174,13 @@ class BundleCache:
         if not self.pool.own_bundle_bytes:
             self.pool.set_own_bundle_bytes(page_bound * PAGE_BYTES)
         store.count_capture()
-        await self.reserve_slots(page_bound)
-        extents = await self.cores.run_share(None, store.take_slots, page_bound)
+        self._allocation_ends.add(allocation_end := asyncio.Event())
+        try:
+            await self.reserve_slots(page_bound)
+            extents = await self.cores.run_share(None, store.take_slots, page_bound)
+        finally:
+            self._allocation_ends.remove(allocation_end)
+            allocation_end.set()
         base = self.find_newest(group)
         base = self.pin(base.key) if base and any(map(len, base.pages.ids)) else None
         staging = Staging(store, extents, base, self._end_staging)
@@ -182,9 +188,11 @@ class BundleCache:
         return staging
 
     async def wait_for_captures(self, timeout_seconds: float) -> None:
-        """Wait until the running captures have returned their unused slots."""
+        """Wait until the running captures have taken their slots and returned the unused ones."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
+                for event in list(self._allocation_ends):
+                    await event.wait()
                 for event in list(self.stagings.values()):
                     await event.wait()
 

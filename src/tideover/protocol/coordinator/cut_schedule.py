@@ -22,6 +22,8 @@ from tideover.protocol.takeover_policy import may_finish_late
 
 # The first commit precedes the launch. The next measures the costs, and finds any obstacle early.
 FIRST_CUT_SECONDS = 10.0
+# A periodic cut waits up to this long for nodes that allocate its slots while their ranks run.
+MAX_PREPARATION_SECONDS = 30.0
 # In a switch, the ranks have this share of a commit latency to stop where a shadow can stop too.
 CALL_TIMEOUT_LATENCIES = 0.5
 
@@ -192,7 +194,8 @@ class CutSchedule:
         age_seconds = environment.now - self._checkpoints.started_at
         is_first_due = newest.cut_number <= 1 and not newest.is_boundary
         interval_seconds = self._checkpoints.get_interval()
-        if age_seconds < min(interval_seconds, FIRST_CUT_SECONDS if is_first_due else math.inf):
+        due_seconds = min(interval_seconds, FIRST_CUT_SECONDS if is_first_due else math.inf)
+        if age_seconds < due_seconds:
             return False
         if self._map.is_blocked():  # It would interrupt the diagnosis of a deadlock.
             return False
@@ -202,8 +205,15 @@ class CutSchedule:
             return age_seconds >= intervals.compute_max_checkpoint_interval(
                 environment.parameters, self._costs.latency_seconds
             )
-        return not self._takeovers.list_ready_groups() or not intervals.may_defer_checkpoint(
-            environment.parameters, self._costs.latency_seconds, age_seconds
+        awaits_slots = (
+            self._costs.highest.is_preparing
+            and age_seconds < due_seconds + MAX_PREPARATION_SECONDS
+            and not self._takeovers.list_warned_owners()
+        )
+        return not (awaits_slots or self._takeovers.list_ready_groups()) or (
+            not intervals.may_defer_checkpoint(
+                environment.parameters, self._costs.latency_seconds, age_seconds
+            )
         )
 
     def _needs_early_checkpoint(self) -> bool:

@@ -225,6 +225,7 @@ class Members:
             checkpoint_seconds=max(costs, default=None),
             flush_share=max(shares, default=None),
             longest_step_seconds=max([sample.longest_step_seconds for sample in samples]),
+            is_preparing=any(sample.is_preparing for sample in samples),
         )
 
     def _set_state(self, member: Member, state: NodeState) -> None:
