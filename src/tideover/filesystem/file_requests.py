@@ -25,6 +25,7 @@ from tideover.filesystem.locks import Lock, Locks
 from tideover.filesystem.name_requests import NameRequests
 from tideover.filesystem.namespace import Namespace
 from tideover.filesystem.page_caches import PageCaches
+from tideover.filesystem.range_requests import RangeRequests, is_list_ioctl, is_list_offset
 from tideover.filesystem.records import is_private, raise_errno
 from tideover.filesystem.references import LockKind
 from tideover.filesystem.rename_races import RenameRaces
@@ -48,6 +49,7 @@ class FileRequests:
     def __post_init__(self) -> None:
         self._appends = AnnouncedAppends(self.context, self.data)
         self._calls = CallRequests(self.context, self.races, self._appends, self.caches, self.locks)
+        self._ranges = RangeRequests(self.context, self.data)
         self._handles = itertools.count(1)
         self._description_owners: dict[int, int] = {}  # By handle, as `list_locks` reveals them.
         self.context.device.handlers |= {
@@ -114,6 +116,8 @@ class FileRequests:
 
     async def _handle_read(self, request: Request) -> bytes:
         handle, offset, size, read_flags, _ = fuse.TRANSFER_IN.unpack_from(request.body)
+        if is_list_offset(offset):
+            return await self._ranges.read(request, offset, size)
         is_for_cache = not read_flags & fuse.READ_LOCKOWNER
         if not is_for_cache and not handle & _CACHED_HANDLE_BIT:
             await self.caches.evict_range(request.inode, offset, size)
@@ -121,6 +125,9 @@ class FileRequests:
 
     async def _handle_write(self, request: Request) -> bytes:
         handle, offset, size, _, flags = fuse.TRANSFER_IN.unpack_from(request.body)
+        if is_list_offset(offset):
+            self._record_size(request.inode, await self._ranges.write(request))
+            return fuse.WRITE_OUT.pack(0)
         is_mapped = fuse.is_mapped_write(request.body)
         is_announced = not is_mapped and self._appends.is_announced(request.pid, request.inode)
         arguments = request.inode, handle, offset, request.data, flags
@@ -252,6 +259,9 @@ class FileRequests:
         handle, command, _ = fuse.IOCTL_IN.unpack_from(request.body)
         if command == CONTROL_IOCTL:
             return fuse.IOCTL_OUT + bytes([await self._calls.run_command(request)])
+        if is_list_ioctl(command) and not handle & _CACHED_HANDLE_BIT:
+            self._ranges.accept_list(request)
+            return fuse.IOCTL_OUT
         if command == LOCK_DIRECTORY_IOCTL:
             await self._calls.lock_directory(request)
             return fuse.IOCTL_OUT

@@ -5,7 +5,7 @@ classes and `MPI_Status`. The client converts those of other bindings.
 """
 
 from collections.abc import Hashable, Sequence
-from typing import NamedTuple, Protocol
+from typing import Any, NamedTuple, Protocol
 
 from msgspec import Struct
 
@@ -78,6 +78,28 @@ class Input(NamedTuple):
     length_index: int
     size: int
     fortran_size: int
+
+
+class FileState(NamedTuple):
+    """What the engine changes in a file. The types are results of `ControlPlane.get_type_map`."""
+
+    position: int
+    displacement: int
+    etype: Any
+    filetype: Any
+
+
+class FileDescription(NamedTuple):
+    """The fields of `data_plane.file_state.File`, with the world rank of each rank."""
+
+    descriptor: int
+    communicator: int
+    members: tuple[int, ...]
+    can_read: bool
+    can_write: bool
+    needs_handler: bool
+    pointer_address: int
+    state: FileState
 
 
 class Memory(Protocol):
@@ -206,6 +228,10 @@ class ControlPlane(Protocol):
     def describe_datatype(self, handle: int) -> DatatypeDescriptor | None: ...
     def describe_operation(self, handle: int) -> OperationDescriptor | None: ...
     def describe_group(self, handle: int) -> tuple[int, ...] | None: ...
+    def describe_file(self, handle: int) -> FileDescription | None: ...
+    def set_file_state(self, handle: int, state: FileState) -> None: ...
+    def get_type_map(self, handle: int) -> object: ...
+    def describe_type_map(self, type_map: Any) -> DatatypeDescriptor: ...
     def describe_state(self, handle: int) -> PooledState | None: ...
 
     def set_state(self, handle: int, value: int) -> None:

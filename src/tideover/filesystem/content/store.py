@@ -110,23 +110,52 @@ class ContentStore:
 
     async def write(self, inode: int, offset: int, data: bytes | memoryview) -> None:
         """Wait while the store is too far behind, then write all of `data`."""
+        rest = memoryview(data)
+        for index, start, end in split_range(offset, len(rest)):
+            await self._prepare_write(inode, index)
+            self._write_block((inode, index), start, rest[: end - start])
+            rest = rest[end - start :]
+
+    async def update(
+        self, inode: int, offset: int, size: int, change_bytes: Callable[[bytearray, int], None]
+    ) -> None:
+        """Call `change_bytes` with a buffer that has a range of one block from an index on.
+
+        No other call runs between the read of the range and its change.
+        """
+        ((index, start, end),) = split_range(offset, size)
+        await self._prepare_write(inode, index)
+        while True:
+            block, base = self._get_block((inode, index)), self._bases.get(inode)
+            first, last = find_overlap(block, start, start + 1)
+            # The writers of a block's other ranges are likely to need its start as well.
+            missing_start = 0 if start < size else start
+            if first < last and isinstance(buffer := (extent := block[first]).source, bytearray):
+                if end <= extent.end:
+                    change_bytes(buffer, extent.offset + start - extent.start)
+                    # A call that waits for the store compares the block's identity.
+                    self._dirty_blocks[inode, index].extents = (*block,)
+                    return
+                if extent.offset + extent.size == len(buffer):
+                    missing_start = extent.end
+            data = await self.read(inode, offset - start + missing_start, end - missing_start)
+            if self._get_block((inode, index)) is block and self._bases.get(inode) is base:
+                self._write_block((inode, index), missing_start, memoryview(data))
+
+    async def _prepare_write(self, inode: int, index: int) -> None:
         if inode in self._unread_bases:
             # The read stores a small input with the job, so its publication needs no host.
             if (base := self._bases.get(inode)) and 0 < base.size <= SPAN_BYTES:
                 await self._read_base(base, 0, 1)
             self._unread_bases.discard(inode)
-        rest = memoryview(data)
-        for index, start, end in split_range(offset, len(rest)):
-            while self._dirty_bytes >= self._max_dirty_bytes:
-                await self._make_room()
-            if len(self._dirty_blocks) > MAX_DIRTY_BLOCK_COUNT and self._pool.has_room():
-                self._seal_oldest_blocks()
-            while len(block := self._get_block((inode, index))) > MAX_EXTENT_COUNT:
-                whole = await self.read(inode, index * BLOCK_BYTES, block[-1].end)
-                if self._get_block((inode, index)) is block:
-                    self._write_block((inode, index), 0, memoryview(whole))
-            self._write_block((inode, index), start, rest[: end - start])
-            rest = rest[end - start :]
+        while self._dirty_bytes >= self._max_dirty_bytes:
+            await self._make_room()
+        if len(self._dirty_blocks) > MAX_DIRTY_BLOCK_COUNT and self._pool.has_room():
+            self._seal_oldest_blocks()
+        while len(block := self._get_block((inode, index))) > MAX_EXTENT_COUNT:
+            whole = await self.read(inode, index * BLOCK_BYTES, block[-1].end)
+            if self._get_block((inode, index)) is block:
+                self._write_block((inode, index), 0, memoryview(whole))
 
     def get_write_capacity(self, inode: int, offset: int) -> int:
         """Return the bytes that one `write` takes without a wait, within the shared capacity."""

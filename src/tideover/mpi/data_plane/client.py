@@ -7,7 +7,7 @@ CLIENT_VERSION = 1
 RETURN_RESULT, RUN_CALLBACK, ENTER_AGAIN = range(3)
 # The values of `Call.stage`.
 START_STAGE, WAIT_STAGE, HANDLER_STAGE, BOUNDARY_STAGE, RETURN_STAGE = range(5)
-FLUSH_STAGE, FINAL_BARRIER_STAGE, REQUEST_CALLBACK_STAGE = range(5, 8)
+FLUSH_STAGE, FINAL_BARRIER_STAGE, REQUEST_CALLBACK_STAGE, FILE_STAGE = range(5, 9)
 # The bits of `RequestCallbacks.actions`.
 QUERY_ACTION, FREE_ACTION, CANCEL_ACTION, IS_COMPLETE = 1, 2, 4, 8
 # The results of the progress thread's call.
@@ -49,7 +49,7 @@ class Call(Structure):
         key: Equal only in calls of equal `name`. It is negative if a handler has made the call.
         request: The handle of the request that a blocking routine waits for.
         completed_count: The leading requests of a wait for all that are known to be complete.
-        scratch: Memory of the C library with a handler's state and data.
+        scratch: Memory of the C library with a handler's state and data, or a `Transfer`.
         handler_stage: The number of the handler's next stage.
         combining_request: The handle of the collective whose user operation runs, or 0.
         operands: Memory of the C library with that operation's operands.

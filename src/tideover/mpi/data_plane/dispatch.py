@@ -47,6 +47,7 @@ from tideover.mpi.data_plane.control import (
     send_report,
     withdraw_blocked_report,
 )
+from tideover.mpi.data_plane.file_calls import run_file_call
 from tideover.mpi.data_plane.handlers import run_handler
 from tideover.mpi.data_plane.progress import (
     Wait,
@@ -177,6 +178,8 @@ def _continue_call(plane: Plane, call: Call, route: Route) -> int:
         libc.free(call.scratch)
         call.result = call.callback_result
         return RETURN_RESULT
+    if route.file_action:
+        return run_file_call(plane, call, route)
     if call.stage == START_STAGE and route.kind < constants.FIRST_NATIVE_ROUTE:
         call.stage = HANDLER_STAGE
     if call.stage == HANDLER_STAGE:

@@ -82,6 +82,7 @@ class Route(Structure):
         is_for_one_rank: It synchronizes with one rank of a window.
         is_large: Its counts have 64 bits.
         call_code: The routine's code in the signature of a collective call.
+        file_action: The bits of `file_state.py`, if `file_calls.py` may replace the handler.
         null_handle: That of the kind of object that the routine commits or frees.
         has_memos: The inputs from `first_key_part` on determine the results of a handler.
     """
@@ -96,6 +97,7 @@ class Route(Structure):
     send_form: int
     receive_form: int
     call_code: int
+    file_action: int
     null_handle: int
     has_memos: bool
     first_key_part: KeyPart

@@ -21,6 +21,7 @@ from tideover.mpi.data_plane.window_state import Window
 from tideover.mpi.hosting.arena import create_structure, store_bytes
 from tideover.mpi.hosting.communicators import HostedCommunicator
 from tideover.mpi.hosting.datatypes import PREDEFINED_OPERATIONS, create_datatype, free_datatype
+from tideover.mpi.hosting.files import HostedFiles
 from tideover.mpi.hosting.memos import Memos, set_key_parts
 from tideover.mpi.hosting.routes import fill_route
 from tideover.mpi.hosting.windows import load_window
@@ -66,6 +67,11 @@ class Cache:
         self._retired: list[Communicator | Datatype] = []
         self._states: dict[int, ObjectState] = {}
         self._memos = Memos(plane)
+        self.files = HostedFiles(
+            control_plane,
+            settings.group_size,
+            lambda type_map: self.add_retired_datatype(control_plane.describe_type_map(type_map)),
+        )
 
     def get_name(self, call_key: int) -> str:
         return self._names[call_key]
@@ -96,6 +102,7 @@ class Cache:
             constants.DATATYPE_KEY: self._create_datatype,
             constants.OPERATION_KEY: self._create_reduction,
             constants.GROUP_KEY: self._create_group,
+            constants.FILE_KEY: self.files.create_file,
         }[kind]
         if value := describe(handle):
             self._keys_by_handle[handle].append((kind, handle, 0, 0, 0))
@@ -173,6 +180,7 @@ class Cache:
             return 0
         datatype = create_datatype(descriptor)
         self.datatypes[datatype], datatype.state = descriptor, self._find_state(handle)
+        self.files.type_maps[datatype] = self._control_plane.get_type_map(handle)
         return datatype
 
     def _create_reduction(self, handle: int) -> int:
@@ -248,6 +256,8 @@ class Cache:
             value = self._remove(key)
             if key[0] == constants.DATATYPE_KEY:
                 self._retired.append(Datatype(value))
+            elif key[0] == constants.FILE_KEY:
+                self.files.remove_file(handle)
             elif key[0] != constants.COMMUNICATOR_KEY:
                 heap.free(value)
 
@@ -269,6 +279,7 @@ class Cache:
                 self._retired.append(item)
             elif isinstance(item, Datatype):
                 del self.datatypes[item]
+                self.files.type_maps.pop(item, None)
                 free_datatype(item)
             else:
                 for key in self._plan_keys.pop(item, ()):

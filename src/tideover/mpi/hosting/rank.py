@@ -199,6 +199,11 @@ class Rank:
 
     def _run_handler(self, process: Process, stage: Stage, kind: int) -> calls.Outcome:
         try:
+            if kind == constants.CALL_REQUEST and stage.name[:5] == "File_" and stage.arguments:
+                process.cache.files.report_state(stage.arguments[0])
+                outcome = self.control_plane.handle_call(stage)
+                process.cache.files.load_state(stage.arguments[0])
+                return outcome
             if kind == constants.CALL_REQUEST:
                 return self.control_plane.handle_call(stage)
             error_class, text = messages.describe_error(process.plane)
@@ -249,6 +254,8 @@ class Rank:
     def save(self, channel_memory: mmap.mmap) -> SavedRank:
         if self.owner is not None:
             self.owner.cache.report_states(is_engine_stopped=True)
+            for handle in self.owner.cache.files.files:
+                self.owner.cache.files.report_state(handle)
         processes = [
             SavedProcess(
                 process.pid,

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from tideover.mpi.data_plane import constants
+from tideover.mpi.data_plane import constants, file_state
 from tideover.mpi.data_plane.constants import (
     EPOCH_ROUTE,
     EQUAL_FORM,
@@ -31,6 +31,7 @@ class _Row(NamedTuple):
     is_persistent: bool = False
     is_for_one_rank: bool = False
     call_code: int = 0
+    file_action: int = 0
     null_handle: int = 0
 
 
@@ -119,6 +120,18 @@ def _get_call_code(name: str) -> int:
     return CALL_CODES[name.removesuffix("_block")]
 
 
+def _list_file_rows() -> dict[str, _Row]:
+    actions = {"set_view": file_state.SETS_VIEW, "seek": file_state.SEEKS}
+    for name, direction in (("read", file_state.READS), ("write", file_state.WRITES)):
+        for suffix, action in (("", direction), ("_at", direction | file_state.HAS_OFFSET)):
+            actions[f"{name}{suffix}"] = actions[f"i{name}{suffix}"] = action
+            actions[f"{name}{suffix}_all"] = action | file_state.IS_COLLECTIVE
+    return {
+        f"File_{name}": _Row(constants.HANDLER_ROUTE, is_immediate=name[0] == "i", file_action=bits)
+        for name, bits in actions.items()
+    }
+
+
 def _list_rows() -> dict[str, _Row]:
     rows = {
         "Finalize": _Row(constants.FINALIZE_ROUTE),
@@ -161,7 +174,7 @@ def _list_rows() -> dict[str, _Row]:
     return rows
 
 
-_ROWS = _list_rows()
+_ROWS = _list_rows() | _list_file_rows()
 
 
 def fill_route(route: Route, name: str) -> None:

@@ -23,7 +23,7 @@ class SystemOperation(IntEnum):
     """What the client's `run_system_operation` does. The numbers are stored."""
 
     OPEN, CLOSE, UNLINK, SYNC, GET_SIZE, SET_SIZE, READ, WRITE = 0, 1, 2, 3, 4, 5, 6, 7
-    ALLOCATE, FREE, MAP, UNMAP, START_PROGRESS, GATHER = 8, 9, 10, 11, 12, 13
+    ALLOCATE, FREE, MAP, UNMAP, START_PROGRESS, GATHER, CONTROL = 8, 9, 10, 11, 12, 13, 14
 
 
 # Per kind of handle: the name, MPICH's handle, Open MPI's Fortran handle, and the name of Open

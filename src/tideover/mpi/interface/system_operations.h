@@ -3,6 +3,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <string.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -51,6 +52,7 @@ static int run_system_operation(int64_t *result, int64_t operation, int64_t file
     case SYSTEM_UNMAP: *result = munmap((void *)file, value); break;
     case SYSTEM_START_PROGRESS: *result = -!!(errno = tideover_start_progress()); break;
     case SYSTEM_GATHER: gather_ranges((char *)file, (char *)value, ranges, range_count), *result = 0; break;
+    case SYSTEM_CONTROL: *result = TEMP_FAILURE_RETRY(ioctl(file, count, value)); break;
     default: *result = transfer_items(operation == SYSTEM_WRITE, file, (char *)value, count, datatype, ranges, range_count);
     }
     if (*result < 0) *result = -errno;

@@ -71,4 +71,4 @@ def has_passed_final_barrier(context: Context) -> bool:
 @register_handler("Omit_barriers", needs_init=False)
 def omit_barriers(context: Context) -> None:
     """The ranks of a released process image recreate their objects independently."""
-    context.tables.has_barriers = False
+    context.tables.has_barriers = context.tables.has_file_engine = False

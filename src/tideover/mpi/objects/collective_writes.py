@@ -1,4 +1,4 @@
-"""Aggregates the small ranges of a collective write. See journal/run-directory-at-scale.md.
+"""Aggregates the collective writes of an earlier release's images, which may be within one.
 
 The written span is divided into *domains* of whole stripes, at most one for each rank. That rank
 receives the domain's ranges, sorts them, and writes adjacent ones with one system call. It writes

@@ -11,6 +11,8 @@ from tideover.mpi.calls import (
     ControlPlane,
     DatatypeDescriptor,
     Fatal,
+    FileDescription,
+    FileState,
     Input,
     Invoke,
     OperationDescriptor,
@@ -57,7 +59,7 @@ from tideover.mpi.objects.tables import (
     decode_tables,
     encode_tables,
 )
-from tideover.mpi.objects.type_maps import describe_map
+from tideover.mpi.objects.type_maps import TypeMap, describe_map
 
 
 def create_control_plane(rank: int, rank_count: int, group_size: int) -> ControlPlane:
@@ -137,6 +139,18 @@ class RankControlPlane:
         if datatype is None or not datatype.is_committed or not self._tables.is_active:
             return None
         return describe_map(datatype.type_map)
+
+    def get_type_map(self, handle: int) -> TypeMap:
+        return self._tables.datatypes[handle].type_map
+
+    def describe_type_map(self, type_map: TypeMap) -> DatatypeDescriptor:
+        return describe_map(type_map)
+
+    def describe_file(self, handle: int) -> FileDescription | None:
+        return files.describe_file(self._tables, handle)
+
+    def set_file_state(self, handle: int, state: FileState) -> None:
+        files.set_state(self._tables.files[handle], state)
 
     def allows_all_threads(self) -> bool:
         return self._tables.allows_all_threads

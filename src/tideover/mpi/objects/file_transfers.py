@@ -1,7 +1,7 @@
 """The reads and writes of MPI-IO. Exactly the bytes of the views are transferred, within the call.
 
 So the request of a nonblocking routine is complete, or a barrier if the routine is collective. A
-split routine ends in its first call.
+split routine ends in its first call. `data_plane/file_calls.py` runs most calls without a handler.
 """
 
 import functools
@@ -131,16 +131,27 @@ def transfer_data(context: Context, file: File, *inputs: Any) -> Steps[int | Non
         position = record_value(context, "position", reserve)
     byte_count, result = byte_count if file.view.filetype.size else 0, None
     get_items = functools.partial(_describe_items, address, count, datatype)
-    if direction == "write" and is_collective and not is_nonblocking and not file.is_atomic:
+    is_blocking_collective = bool(is_collective and not is_nonblocking)
+    has_engine, can_aggregate = context.tables.has_file_engine, not file.is_atomic
+    name = f"File_{direction}_at"
+    adapter = context.call.arguments[-1]
+    arguments = file.handle, position, address, count, datatype.handle, Scratch(0), adapter
+    if is_blocking_collective and can_aggregate and has_engine:
+        (result,) = yield from invoke_routine(f"{name}_all", *arguments, words=[0])
+    elif is_blocking_collective and can_aggregate and direction == "write":
         result = yield from write_aggregated(context, file, position, byte_count, get_items)
-    elif is_collective and not is_nonblocking and context.tables.has_barriers:
+    elif is_blocking_collective and context.tables.has_barriers:
         yield from invoke_routine("Barrier", file.communicator)  # Like ROMIO's first exchange.
+    has_agreed = has_engine and result is not None
     if result is None and byte_count:
         yield from file_pointers.lock_file(file)
-        (result,) = yield (
-            lambda: _create_transfer(context, file, position, byte_count, get_items()),
-            1,
-        )
+        if has_engine:
+            (result,) = yield from invoke_routine(name, *arguments, words=[0])
+        else:
+            (result,) = yield (
+                lambda: _create_transfer(context, file, position, byte_count, get_items()),
+                1,
+            )
         yield from file_pointers.unlock_file(file)
     result, is_interleaved = result or 0, False
     is_pointer_read = direction == "read" and is_collective and not (pointer or is_nonblocking)
@@ -149,7 +160,7 @@ def transfer_data(context: Context, file: File, *inputs: Any) -> Steps[int | Non
             context, file, position, byte_count, result
         )
         result = error or result
-    elif (is_collective or pointer == "_ordered") and not is_nonblocking:
+    elif (is_collective or pointer == "_ordered") and not is_nonblocking and not has_agreed:
         # Programs expect it to be ordered like ROMIO's exchange.
         result = (yield from agree_on_error(file.communicator, result)) or result
     request = None

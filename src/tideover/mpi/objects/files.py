@@ -3,7 +3,7 @@
 import os
 import re
 
-from tideover.mpi.calls import Fatal
+from tideover.mpi.calls import Fatal, FileDescription, FileState
 from tideover.mpi.interface.abi import HANDLES, SystemOperation
 from tideover.mpi.objects import errors
 from tideover.mpi.objects.communicators import (
@@ -29,7 +29,7 @@ from tideover.mpi.objects.steps import (
     create_file_error,
     register_steps,
 )
-from tideover.mpi.objects.tables import Communicator, Datatype, File, FileView, Info
+from tideover.mpi.objects.tables import Communicator, Datatype, File, FileView, Info, Tables
 from tideover.mpi.objects.type_maps import get_predefined_maps
 from tideover.mpi.objects.windows import allocate_memory, remove_window, start_progress
 
@@ -90,6 +90,27 @@ def open_file(
     return file.handle
 
 
+def describe_file(tables: Tables, handle: int) -> FileDescription | None:
+    file = tables.files.get(handle)
+    if file is None or not tables.has_file_engine or not tables.is_active:
+        return None
+    return FileDescription(
+        file.descriptor,
+        file.communicator,
+        tables.communicators[file.communicator].members,
+        can_read="WRONLY" not in file.modes,
+        can_write="RDONLY" not in file.modes,
+        needs_handler=file.is_atomic or "SEQUENTIAL" in file.modes,
+        pointer_address=file.pointer_address,
+        state=FileState(file.position, file.view.displacement, file.view.etype, file.view.filetype),
+    )
+
+
+def set_state(file: File, state: FileState) -> None:
+    file.position = state.position
+    file.view = FileView(state.displacement, state.etype, state.filetype)
+
+
 def _call_on_first_rank(
     context: Context, file: File, operation: SystemOperation, target: int | bytes, value: int = 0
 ) -> Steps[int]:
@@ -111,6 +132,7 @@ def close_file(context: Context, file: File) -> Steps[int]:
     if not result and file.pointer_address:
         yield from call_system(context, SystemOperation.FREE, file.pointer_address)
     file.descriptor = -1  # Another file may get its number.
+    context.call.invalidate(file.handle)
     check_result(result, file.path)
     remove_window(context, file.window)
     remove_communicator(context, context.tables.communicators[file.communicator])
@@ -192,7 +214,8 @@ def set_view(
         if not is_ascending(type_map, may_overlap="RDONLY" in file.modes):
             problem = "The view's displacements are negative, decrease or overlap."
             raise create_file_error("IO", file.path, problem)
-    yield from update_collectively(context, file, "REPLACE", 0)
+    if not context.tables.has_file_engine:  # Otherwise the engine does it after this handler.
+        yield from update_collectively(context, file, "REPLACE", 0)
     file.view, file.position = view, 0
     return None
 

@@ -227,6 +227,7 @@ class Tables(Struct, omit_defaults=True):
         `PEER_BRIDGE_BIT`, and collective transfers of files have further steps. All ranks must
         agree, so it stays False in the images of an earlier release, in which some ranks may be
         past such a call and others before it.
+    has_file_engine: The engine runs the transfers of files. It is False in those images too.
     """
 
     version: int
@@ -253,6 +254,7 @@ class Tables(Struct, omit_defaults=True):
     free_handles: dict[str, list[int]] = {}
     pool: dict[int, PoolEntry] = {}
     has_barriers: bool = False
+    has_file_engine: bool = False
 
     @property
     def is_active(self) -> bool:
@@ -279,7 +281,7 @@ def _list_ranks(rank_count: int) -> tuple[int, ...]:
 
 
 def create_tables(rank: int, rank_count: int) -> Tables:
-    tables = Tables(FORMAT_VERSION, has_barriers=True)
+    tables = Tables(FORMAT_VERSION, has_barriers=True, has_file_engine=True)
     for name, context, members in (
         ("COMM_WORLD", 2, _list_ranks(rank_count)),
         ("COMM_SELF", 4, (rank,)),

@@ -1,0 +1,199 @@
+"""Starts and ends the calls of MPI-IO that need no handler.
+
+A call that is invalid or has failed starts again in its handler, which reports the error. So does
+a short read at the file's pointer. The handlers of all transfers invoke the routines with an
+offset, and get a word with the result for a status.
+"""
+
+from errno import EFAULT, EINVAL
+
+from tideover.mpi.data_plane import constants
+from tideover.mpi.data_plane.buffers import check_buffer, copy_items, is_contiguous
+from tideover.mpi.data_plane.cache import fetch_value, find_datatype
+from tideover.mpi.data_plane.client import (
+    FILE_STAGE,
+    HANDLER_STAGE,
+    RETURN_RESULT,
+    RETURN_STAGE,
+    RUN_CALLBACK,
+    START_STAGE,
+    Call,
+    Status,
+)
+from tideover.mpi.data_plane.file_accesses import finish_system_call
+from tideover.mpi.data_plane.file_aggregation import (
+    begin_transfer,
+    continue_transfer,
+    finish_access,
+    free_round,
+)
+from tideover.mpi.data_plane.file_state import (
+    END_STAGE,
+    HAS_OFFSET,
+    IS_COLLECTIVE,
+    RESET_STAGE,
+    SEEKS,
+    SETS_VIEW,
+    SPAN_STAGE,
+    WRITES,
+    File,
+    Transfer,
+    begin_minimum,
+)
+from tideover.mpi.data_plane.file_views import list_ranges, try_set_view
+from tideover.mpi.data_plane.handlers import run_handler
+from tideover.mpi.data_plane.ranges import NO_LIMIT
+from tideover.mpi.data_plane.requests import create_request
+from tideover.mpi.data_plane.state import Communicator, Plane, Route
+from tideover.native import libc
+from tideover.native.functions import native
+from tideover.native.structures import Int32Array, Int64Array, get_size
+
+_TRANSFER_SIZE = get_size(Transfer)
+_SEEK_SET = 600  # In MPICH and in Open MPI.
+_BUFFER, _COUNT, _DATATYPE, _OUTPUT = range(4)  # The indices in `_get_items`.
+
+
+@native
+def run_file_call(plane: Plane, call: Call, route: Route) -> int:
+    """Continue a call of a route with a `file_action`, and return the client's next action."""
+    if call.stage == START_STAGE and _start_file_call(plane, call, route):
+        return RUN_CALLBACK
+    if call.stage == FILE_STAGE and _continue_file_call(plane, call, route):
+        return RUN_CALLBACK
+    if call.stage != HANDLER_STAGE:
+        return RETURN_RESULT
+    action = run_handler(plane, call, constants.CALL_REQUEST)
+    has_set_view = action == RETURN_RESULT and not call.result and route.file_action == SETS_VIEW
+    return RUN_CALLBACK if has_set_view and _start_pointer_reset(plane, call) else action
+
+
+@native
+def _start_file_call(plane: Plane, call: Call, route: Route) -> bool:
+    """Like `_continue_file_call`, for a call that has not started."""
+    file, arguments, call.stage = _find_file(plane, call), call.arguments, HANDLER_STAGE
+    if not file or (file.needs_handler and call.key >= 0):
+        return False
+    if route.file_action == SETS_VIEW:
+        return try_set_view(plane, file, arguments) and _start_pointer_reset(plane, call)
+    if route.file_action != SEEKS:
+        return _start_transfer(plane, call, route, file)
+    if arguments[1] >= 0 and arguments[2] == _SEEK_SET:
+        file.position, call.stage = arguments[1], RETURN_STAGE
+    return False
+
+
+@native
+def _start_pointer_reset(plane: Plane, call: Call) -> bool:
+    """Rank 0 resets the shared pointer after all ranks' earlier calls, and before later ones."""
+    file = _find_file(plane, call)
+    if not file:
+        return False
+    _create_transfer(call)
+    begin_minimum(plane, call, file, 1, RESET_STAGE)
+    return True
+
+
+@native
+def _continue_file_call(plane: Plane, call: Call, route: Route) -> bool:
+    """Return whether a callback is set. If not, the call has ended or has `HANDLER_STAGE`."""
+    file, stage = _find_file(plane, call), Transfer(call.scratch).stage
+    if stage == END_STAGE or not file:  # Another thread may have closed the file.
+        _free_transfer(call)
+        call.stage = RETURN_STAGE if file else HANDLER_STAGE
+        return False
+    if stage == RESET_STAGE:
+        if file.pointer_address:
+            Int64Array(file.pointer_address)[0] = 0
+        begin_minimum(plane, call, file, 1, END_STAGE)
+        return True
+    if stage < SPAN_STAGE:
+        has_callback = finish_system_call(call, file) or finish_access(plane, call, file)
+    else:
+        has_callback = continue_transfer(plane, call, file)
+    if not has_callback:
+        _finish_transfer(plane, call, route, file)
+    return has_callback
+
+
+@native
+def _find_file(plane: Plane, call: Call) -> File:
+    return File(fetch_value(plane, constants.FILE_KEY, call.arguments[0], 0, 0, 0))
+
+
+@native
+def _get_items(call: Call, route: Route) -> Int64Array:
+    """Return the arguments from the buffer on."""
+    return Int64Array(call.arguments + (16 if route.file_action & HAS_OFFSET else 8))
+
+
+@native
+def _create_transfer(call: Call) -> Transfer:
+    call.scratch, call.stage = libc.allocate_zeros(_TRANSFER_SIZE), FILE_STAGE
+    return Transfer(call.scratch)
+
+
+@native
+def _start_transfer(plane: Plane, call: Call, route: Route, file: File) -> bool:
+    """A rank leaves the call to its handler only for an error that needs no communication."""
+    action, items = route.file_action, _get_items(call, route)
+    address, count, is_write = items[_BUFFER], items[_COUNT], action & WRITES != 0
+    position = call.arguments[1] if action & HAS_OFFSET else file.position
+    datatype = find_datatype(plane, items[_DATATYPE])
+    check_buffer(plane, address, count, datatype)
+    error, plane.error = EFAULT if plane.error else 0, 0
+    is_valid = datatype != 0 and count >= 0 and position >= 0 and items[_OUTPUT] != 0
+    if call.key >= 0 and not (is_valid and (file.can_write if is_write else file.can_read)):
+        return False
+    if not 0 <= position < NO_LIMIT // file.etype.size:
+        error = EINVAL
+    transfer, byte_count = _create_transfer(call), 0 if error else count * datatype.size
+    transfer.is_write, transfer.result = is_write, -error
+    transfer.is_collective = action & IS_COLLECTIVE != 0 and file.rank_count > 1
+    if not action & HAS_OFFSET:
+        transfer.reserved_count = byte_count // file.etype.size
+        file.position += transfer.reserved_count
+    if byte_count and file.filetype.size:
+        list_ranges(file, position, byte_count, transfer.ranges)
+        transfer.data = address + datatype.lower_bound
+        if not is_contiguous(datatype, count):
+            transfer.data = transfer.packed = libc.allocate(byte_count)
+            if is_write:
+                copy_items(datatype, address, transfer.packed, byte_count, True)
+    if begin_transfer(plane, call, file, byte_count):
+        return True
+    _finish_transfer(plane, call, route, file)
+    return False
+
+
+@native
+def _finish_transfer(plane: Plane, call: Call, route: Route, file: File) -> None:
+    transfer, items = Transfer(call.scratch), _get_items(call, route)
+    result, output, call.stage = transfer.result, items[_OUTPUT], RETURN_STAGE
+    if transfer.packed and result > 0 and not transfer.is_write:
+        datatype = find_datatype(plane, items[_DATATYPE])
+        if datatype:
+            copy_items(datatype, items[_BUFFER], transfer.packed, result, False)
+    if call.key < 0:
+        Int64Array(output)[0] = result
+    elif result < 0 or (transfer.is_short and not route.file_action & HAS_OFFSET):
+        file.position -= transfer.reserved_count
+        call.stage = HANDLER_STAGE
+    elif route.is_immediate:
+        request = create_request(plane, Communicator(0))
+        request.mode, request.count = constants.FINISHED_TRANSFER, result
+        Int32Array(output)[0] = request.handle
+    elif output != constants.STATUS_IGNORE:
+        Status(output).low_count, Status(output).high_count = result, result >> 32 << 1
+    _free_transfer(call)
+
+
+@native
+def _free_transfer(call: Call) -> None:
+    transfer, call.scratch = Transfer(call.scratch), 0
+    free_round(transfer.round)
+    libc.free(transfer.access.batch.address)
+    libc.free(transfer.access.buffer)
+    libc.free(transfer.ranges.address)
+    libc.free(transfer.packed)
+    libc.free(transfer)
