@@ -18,6 +18,9 @@ A job of `--restart-from` cannot start again, so if all its commits need the chu
 The tables of a memory commit are spread over other nodes, so it always counts as unusable. The damaged object is moved to `claims/JOB_ID/files/damaged/`, since an upload skips a key that has the right size.
 It is not deleted, because another node may just have repaired it, or the fault may be in the path to the store.
 
-**What remains.** The job never restores the earlier checkpoints of `--keep`, so it starts again if both of the newest need the chunk. The job's copy of an input that has changed or gone cannot be computed again, and its loss stops the job by name.
+The node also examines the checkpoints of `--keep`, up to the newest one that does not need the chunk. Any revocation, also for a damaged piece, falls back to such a checkpoint if no commit is newer. The coordinator first reads its whole commit
+from an old record. To hold that in every record would add a third to each. A kept checkpoint that needs the chunk is skipped and not revoked, so its arrays can still be exported.
+
+**What remains.** The job's copy of an input that has changed or gone cannot be computed again, and its loss stops the job by name.
 The nodes' caches end with the ranks, so the final publication cannot use them (OPS-404).
 A published file is a source only if the published files have the whole chunk.

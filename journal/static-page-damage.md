@@ -46,7 +46,7 @@ that can still become its neighbour. If it finds one, it uploads all pages. Of t
 The percentages are computed, the models' from their measured sizes. The pages of a damaged pack are uploaded again from the cache, and the event log names the pack.
 
 **What remains.** The damage of one object costs at most a fallback by one checkpoint, as in the release. With large static data that does not compress, a
-damaged pack can stay for 8 reuses, or 16 flushes. The earlier checkpoints of `--keep` share packs with every second one, and are not repaired.
+damaged pack can stay for 8 reuses, or 16 flushes. The earlier checkpoints of `--keep` share packs with every second one, and are repaired [with it](bugs/bug-kb-6-damaged-pack.md).
 On S3 the source of a copy is read, and not the copy. In a directory a read can come from the node's page cache.
 
 ## What it costs

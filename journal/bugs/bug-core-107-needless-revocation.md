@@ -8,7 +8,7 @@
 
 **Fix.** It runs only while every group has a node, or the job is ending. It starts from 0 then, since the holders of one outage do not all return in the same instant.
 
-**What remains of KB-3.** If replacements arrive while all holders of a piece are silent, the commit is revoked: nothing distinguishes a paused node from a lost one, and the job can run.
+**What remains of KB-3.** If replacements arrive while all holders of a piece are silent, the commit is revoked [after a wait](../silent-holders.md): nothing distinguishes a paused node from a lost one, and the job can run.
 If all holders are gone, or the bytes do not fit through the links within a notice, no protocol can keep the commit.
 
 **Test.** `tests/simulation/test_revocation.py`.

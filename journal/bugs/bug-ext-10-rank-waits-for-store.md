@@ -12,4 +12,8 @@ The simulator then showed a false eviction at the end of an outage, by a coordin
 
 **Cost.** A cut that meets a waiting call takes about 0.1 s longer, and the call starts again. With writes that cannot be restarted, it takes 0.5 s longer, and the files' piece can have twice its usual bound.
 
-**Open.** An append beyond that bound still prevents a takeover during an outage: `test_takeover_succeeds_during_a_large_append`. So does a page fault on bytes that only the store has.
+**Large appends.** An append beyond that bound still prevented a takeover during an outage, since it cannot be restarted. Once the store has taken nothing for 2 s, a freeze lets it end on the node's disk: `test_takeover_succeeds_during_a_large_append`.
+The switch then moves up to 2 GiB more.
+
+**Open.** A page fault on bytes that only the store has: `test_takeover_succeeds_during_a_page_fault`. The thread cannot stop before the request has a reply, and the only reply without the bytes is an error, which the kernel turns into SIGBUS,
+or inside a system call into EFAULT or a short count. The tracer could drop that signal and repeat the instruction, but cannot undo an arbitrary call. That was not built. The first use of an inbox file waits likewise.

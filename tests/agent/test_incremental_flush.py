@@ -410,7 +410,6 @@ def test_static_pages_of_a_damaged_pack_are_read_from_another_checkpoint(tmp_pat
     asyncio.run(run())
 
 
-@pytest.mark.xfail(strict=True, reason="KB-6: a kept checkpoint's damaged pack is not rewritten")
 def test_damaged_pack_of_an_earlier_checkpoint_is_rewritten(tmp_path):
     async def run():
         await job.capture(change_odd_pages(0))

@@ -119,18 +119,40 @@ def test_files_of_libraries_the_kernel_and_garbage_do_not_prevent_an_extension(j
     assert files == {"late.log": b"step 0\nstep 1\nstep 2\n"}
 
 
-def test_file_that_the_last_step_has_closed_stays_open_with_state_only(job):
+@pytest.mark.parametrize("mode", ["w", "a", "w+"])
+def test_file_that_the_last_step_has_closed_continues(job, mode):
+    """OPS-305."""
     step = """
     print(step, file=history)
+    numpy.array([65 + step], "u1").tofile(binary)
     if step + 1 == int(sys.argv[1]):
+        history.close(), binary.close()
+    """
+    setup = f"""
+    import numpy
+    history, binary = open("history", "{mode}", newline="\\r\\n"), open("binary", "{mode}b", 0)
+    """
+    write_program(job, setup, step)
+    run_job(job, "source", *SINGLE_RANK, "model.py", 2)
+    files = run_job(job, "next", *SINGLE_RANK, "--restart-from", "source", "model.py", 3)
+    assert files == {"history": b"0\r\n1\r\n2\r\n", "binary": b"ABC"}
+    files = run_job(job, "last", *SINGLE_RANK, "--restart-from", "next", "model.py", 4)
+    assert files == {"history": b"0\r\n1\r\n2\r\n3\r\n", "binary": b"ABCD"}
+
+
+def test_file_that_an_earlier_step_has_closed_stays_closed_unless_with_state_only(job):
+    step = """
+    if step == 0:
         history.close()
+    if step > 1:
+        print(step, file=history)
     """
     write_program(job, 'history = open("history", "w")', step)
     run_job(job, "source", *SINGLE_RANK, "model.py", 2)
     command = extend_job(job, "model.py", 4)
     assert command.returncode == 1 and "--state-only it stays open" in command.stderr
     assert extend_job(job, "--fresh", "--state-only", "model.py", 4).returncode == 0
-    assert job.read_output() == {"history": b"0\n1\n2\n3\n"}
+    assert job.read_output() == {"history": b"2\n3\n"}
 
 
 def test_piped_input_that_steps_read_is_refused(job):

@@ -107,7 +107,6 @@ def test_final_publication_repairs_a_chunk_from_the_cache(job):
     assert "revoking" not in launcher.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="KB-5: the fallback skips the earlier checkpoints of --keep")
 def test_lost_chunk_falls_back_to_an_earlier_kept_checkpoint(job):
     step = """
 import random

@@ -40,6 +40,18 @@ if comm.rank == 0:
     assert os.writev(descriptor, blocks) == len(blocks) * MIB
 comm.Barrier()
 """
+MAPPING_SOURCE = """
+import mmap
+if comm.rank == 0:
+    descriptor = os.open("history", os.O_RDWR | os.O_CREAT)
+    os.writev(descriptor, blocks)
+pass_gate(comm)
+if comm.rank == 0:
+    mapping = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)
+    report("call")
+    assert mapping[:] == b"".join(blocks)
+comm.Barrier()
+"""
 
 
 def create_data(block_count):
@@ -72,6 +84,11 @@ def start_call(job):
 def is_blocked_in_writev(process):
     number = Path(f"/proc/{process.pid}/syscall").read_text().split()[0]
     return number == str(Call.WRITEV.value) and process.status() != psutil.STATUS_TRACING_STOP
+
+
+def is_blocked_in_page_fault(process):
+    number = Path(f"/proc/{process.pid}/syscall").read_text().split()[0]
+    return number == "-1" and process.status() == psutil.STATUS_DISK_SLEEP
 
 
 def reclaim_during_call(sandbox_job, rank):
@@ -162,31 +179,60 @@ def test_takeover_interrupts_a_call_that_waits_for_the_record_of_a_directory(job
     assert sandbox_job.stdout == "1\n"
 
 
-@pytest.mark.xfail(strict=True, reason="EXT-10: an append beyond the overdraft cannot be restarted")
 def test_takeover_succeeds_during_a_large_append(job):
-    sandbox_job = start_job(job, 256, APPENDING_SOURCE, "--notice=8s")
+    """EXT-10. The append cannot be restarted, and exceeds twice the limit of unstored bytes."""
+    sandbox_job = start_job(job, 560, APPENDING_SOURCE)
     node = gated.find_node(sandbox_job.advance_to_gate(0), 0)
     with suspend_process(job.find_file_server()):
         start_call(job)
         (process,) = gated.list_rank_processes(job, node)
         wait_until(lambda: is_blocked_in_writev(process), "the append")  # A freeze before it works.
         os.kill(node.pid, signal.SIGTERM)
+        job.wait_for_events(history.TakeoverFinished, 1)
+    assert sandbox_job.finish()["rollback_count"] == 0
+    is_equal = job.read_output()["history"] == create_data(560)
+    assert is_equal
+
+
+def start_mapping_job(job, *options):
+    """Return a job at gate 0, after which rank 0 faults on pages that only the store has."""
+    sandbox_job = start_job(job, 8, MAPPING_SOURCE, *options)
+    sandbox_job.advance_to_gate(0)
+    sandbox_job.commit()
+    job.wait_until(lambda: "history" in job.read_output() or sandbox_job.commit(), "the upload")
+    sandbox_job.reclaim(0)
+    return sandbox_job
+
+
+@pytest.mark.xfail(strict=True, reason="EXT-10: a page fault that waits cannot be interrupted")
+def test_takeover_succeeds_during_a_page_fault(job):
+    sandbox_job = start_mapping_job(job, "--notice=8s")
+    node = gated.find_node(sandbox_job.advance_to_gate(0), 0)
+    (process,) = gated.list_rank_processes(job, node)
+    with suspend_process(job.find_file_server()):
+        start_call(job)
+        wait_until(lambda: is_blocked_in_page_fault(process), "the page fault")
+        os.kill(node.pid, signal.SIGTERM)
         time.sleep(8)  # The length of the notice.
         job.kill_nodes([node])
     assert sandbox_job.finish()["rollback_count"] == 0
 
 
-def test_wait_for_the_store_that_no_freeze_can_end_does_not_fail_the_job(job):
+@pytest.mark.parametrize("call", ["append", "page_fault"])
+def test_wait_for_the_store_that_no_freeze_can_end_does_not_fail_the_job(job, call):
     """EXT-1, CORE-104. The notice causes tries at a cut, for four times the program's allowance."""
     options = ("--max-loss=8s", "--checkpoint-interval=3s")
-    sandbox_job = start_job(job, 256, APPENDING_SOURCE, *options)
+    if call == "append":
+        sandbox_job = start_job(job, 256, APPENDING_SOURCE, *options)
+    else:
+        sandbox_job = start_mapping_job(job, *options)
     node = gated.find_node(sandbox_job.advance_to_gate(0), 1)
     with suspend_process(job.find_file_server()):
         start_call(job)
         os.kill(node.pid, signal.SIGTERM)
         time.sleep(16)  # The length of the outage.
     sandbox_job.finish()
-    is_equal = job.read_output()["history"] == create_data(256)
+    is_equal = job.read_output()["history"] == create_data(256 if call == "append" else 8)
     assert is_equal
 
 

@@ -43,6 +43,8 @@ async def test_inputs_are_read_in_an_outage_and_stored_after_a_restore(job, monk
 async def test_write_is_refused_during_a_freeze_and_its_overdraft_is_bounded(job, monkeypatch):
     monkeypatch.setattr(chunk_pool, "MAX_PENDING_BYTES", 4 * MIB)
     monkeypatch.setattr(waits, "OVERDRAFT_DELAY_SECONDS", 3600)
+    monkeypatch.setattr(chunk_pool, "OUTAGE_SECONDS", 3600)
+    monkeypatch.setattr(chunk_pool, "OUTAGE_OVERDRAFT_BYTES", 8 * MIB)
     group = await job.start()
     inode, generator = group.add_file("history", 0), random.Random(0)
 
@@ -60,6 +62,8 @@ async def test_write_is_refused_during_a_freeze_and_its_overdraft_is_bounded(job
     size = await writer
     monkeypatch.setattr(waits, "OVERDRAFT_DELAY_SECONDS", 0)
     assert await write_until_refused() == size + 4 * MIB
+    monkeypatch.setattr(chunk_pool, "OUTAGE_SECONDS", 0)
+    assert await write_until_refused() == size + 12 * MIB
 
 
 @pytest.mark.parametrize("is_partitioned", [False, True])

@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 
 from tideover.agent.context import NodeContext
+from tideover.archive.earlier_commits import read_restorable_commit
 from tideover.errors import ConfigurationError, StoreError
 from tideover.protocol import events, instructions
 from tideover.protocol.messages import StoreHeartbeat
@@ -93,7 +94,8 @@ class StoreAccess:
         # A node finds its coordinator, or the slot to campaign for, only through this read.
         if tail.identity not in (None, self._identity):
             raise ConfigurationError("the job was started again with a different program")
-        return events.StoreRead(order.read_id, tail, found, tuple(stored))
+        commit = read_restorable_commit(self.log, order.earlier) if order.earlier else None
+        return events.StoreRead(order.read_id, tail, found, tuple(stored), commit)
 
     def _delete_stale_heartbeats(self) -> None:
         store, now = self._context.store, time.monotonic()

@@ -55,6 +55,8 @@ class Boundaries:
 
     def mark_step(self, stage: Stage, step: int, *, has_called_until: bool = False) -> None:
         """Return once the rank may go on."""
+        if not isinstance(self.variables, str):
+            self._files.note_step(step)
         if not self._counter.set_step(stage, step):
             return
         kept: list[object] = []

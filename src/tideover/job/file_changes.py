@@ -2,6 +2,7 @@
 
 import gc
 import os
+import weakref
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -43,6 +44,26 @@ class InitialFiles:
             for item, file in zip(descriptors, open_files.describe_files(descriptors), strict=True)
         ]
         self._unread_stdin = open_files.count_unread_stdin()
+        self._outputs = {
+            item.descriptor.number: weakref.ref(objects[item.descriptor.number])
+            for item in self._files
+            if item.is_variable and item.descriptor.is_writable
+        }
+        self._step = 0
+        self._closing_steps: dict[int, int] = {}  # By descriptor: the step count after its close.
+
+    def note_step(self, step: int) -> None:
+        """The rank has completed `step` steps."""
+        self._step = step
+        for number, reference in self._outputs.items():
+            try:
+                is_closed = (stream := reference()) is None or stream.closed
+            except ValueError:  # It is detached.
+                continue
+            if is_closed:
+                self._closing_steps.setdefault(number, step)
+            else:
+                self._closing_steps.pop(number, None)
 
     def update_identities(self) -> None:
         """Take the files that the descriptors have now for those of set-up."""
@@ -90,7 +111,8 @@ class InitialFiles:
             if item.number in paired_numbers or _is_software(item, prefixes) or initial.is_mapped:
                 continue
             if initial.is_variable and item.is_named:
-                files.append(replace(initial.file, is_closed=True))
+                is_last = self._closing_steps.get(item.number) == self._step
+                files.append(replace(initial.file, is_closed=True, is_closed_last=is_last))
                 continue
             names.append(f"the file {os.fsdecode(item.path)}, which a step has closed")
             if item.is_writable and item.is_shared and os.path.isfile(item.path):

@@ -1,6 +1,8 @@
 """Continues the files that set-up has opened where the source's steps have left them."""
 
+import functools
 import os
+from typing import Any
 
 from tideover.errors import ProgramError
 from tideover.job import open_files
@@ -9,6 +11,8 @@ from tideover.job.open_files import Descriptor
 from tideover.job.records import OpenFile
 from tideover.support.console import print_message
 from tideover.support.libc import flush_streams
+
+_WRITING_METHOD_NAMES = ("write", "writelines", "flush", "fileno", "tell", "seek")
 
 
 class FileContinuation:
@@ -84,6 +88,9 @@ class FileContinuation:
                 self._objects[own.number].seek(0, os.SEEK_END)
         for own, saved in self._pairs:
             stream = self._objects.get(own.number)
+            if saved.is_closed_last and stream is not None and own.is_shared:
+                _close_until_written(stream, own)
+                continue
             if saved.is_closed and stream is not None:
                 print_message(
                     f"a step of the source has closed {os.fsdecode(own.path)}, so it is closed "
@@ -104,6 +111,34 @@ class FileContinuation:
             stream.seek(0 if saved.counts_characters else saved.position)
             if saved.counts_characters:
                 open_files.skip_characters(stream, saved.position)
+
+
+def _close_until_written(stream: Any, own: Descriptor) -> None:
+    """Close `stream`, but have its next use for writing continue it at the file's end.
+
+    The source's last step has closed it, either for good or because it was the last. Only in the
+    second case can a correct program write to it again.
+    """
+    raw = open_files.get_raw_file(stream)
+    name, mode = raw.name, raw.mode
+
+    def reopen_and_call(method_name: str, *arguments: Any) -> Any:
+        for item in _WRITING_METHOD_NAMES:
+            vars(stream).pop(item, None)
+        if raw.closed and os.path.isfile(own.path):
+            raw.__init__(os.open(own.path, own.flags), mode)
+            raw.name = name
+            vars(raw).pop("__IOBase_closed", None)  # `flush` would still raise.
+            stream.seek(0, os.SEEK_END)
+        return getattr(stream, method_name)(*arguments)
+
+    print_message(
+        f"the source's last step has closed {os.fsdecode(own.path)}; it is opened again if a step "
+        "writes to it, and with --fresh --state-only it stays open"
+    )
+    raw.close()  # The layers above it keep their settings.
+    for item in _WRITING_METHOD_NAMES:
+        setattr(stream, item, functools.partial(reopen_and_call, item))
 
 
 def _reopen_descriptor(own: Descriptor, path: bytes) -> None:

@@ -136,7 +136,7 @@ def list_appending_log_descriptors() -> set[int]:
         if issubclass(type(handler := reference()), logging.FileHandler):
             mode, stream = vars(handler).get("mode"), vars(handler).get("stream")
             is_plain = type(stream) is io.TextIOWrapper and not stream.closed
-            if mode == "a" and is_plain and type(raw := _get_raw_file(stream)) is io.FileIO:
+            if mode == "a" and is_plain and type(raw := get_raw_file(stream)) is io.FileIO:
                 numbers.add(raw.fileno())
     return numbers
 
@@ -168,7 +168,7 @@ def find_file_objects() -> dict[int, Any]:
     items = [item for item in gc.get_objects() if type(item) in layers]
     for item in sorted(items, key=lambda item: layers.index(type(item))):
         with contextlib.suppress(ValueError):  # It is closed or detached.
-            if type(raw := _get_raw_file(item)) is io.FileIO:
+            if type(raw := get_raw_file(item)) is io.FileIO and not raw.closed:
                 objects[raw.fileno()] = item
     return objects
 
@@ -181,7 +181,8 @@ def flush_files() -> None:
     flush_streams()
 
 
-def _get_raw_file(file: Any) -> Any:
+def get_raw_file(file: Any) -> Any:
+    """Return the lowest layer of a file object."""
     buffer = getattr(file, "buffer", file)
     return getattr(buffer, "raw", buffer)
 
@@ -215,7 +216,7 @@ def _drain_file_object(stream: Any, descriptor: Descriptor, file: OpenFile) -> N
         file.pending_writes.append((None if descriptor.flags & os.O_APPEND else start, bytes(data)))
         return len(data)
 
-    _get_raw_file(stream).write = record_write
+    get_raw_file(stream).write = record_write
     if file.is_writable:
         stream.flush()
     try:

@@ -26,6 +26,7 @@ class OpenFile(msgspec.Struct):
         is_advanced: The position is not set-up's. None if an earlier version has written this.
         is_named: `path` still leads to it. If not, `path` is the one after set-up.
         is_closed: A step has closed the file object that set-up has opened at `path`.
+        is_closed_last: That was the last step so far, so perhaps it did because it was the last.
     """
 
     path: bytes
@@ -38,6 +39,7 @@ class OpenFile(msgspec.Struct):
     is_advanced: bool | None = None
     is_named: bool = True
     is_closed: bool = False
+    is_closed_last: bool = False
 
 
 class ChangedAttribute(NamedTuple):

@@ -16,7 +16,7 @@ from tideover.protocol.messages import (
     Progress,
     StoreHeartbeat,
 )
-from tideover.protocol.records import Record
+from tideover.protocol.records import Commit, Record
 
 
 class Event(msgspec.Struct, frozen=True):
@@ -44,12 +44,16 @@ class SlotFilled(Event, frozen=True):
 
 
 class StoreRead(Event, frozen=True):
-    """Everything here was read after the `ReadStore` was issued."""
+    """Everything here was read after the `ReadStore` was issued.
+
+    `earlier_commit` is that of its `earlier`, unless the job cannot restore it.
+    """
 
     read_id: str
     tail: Record
     heartbeats: tuple[StoreHeartbeat, ...]
     stored: tuple[BundleKey, ...]
+    earlier_commit: Commit | None = None
 
 
 class Noticed(Event, frozen=True):

@@ -8,7 +8,7 @@ import msgspec
 from tideover.protocol.history import Entry
 from tideover.protocol.identifiers import BundleKey, Epoch
 from tideover.protocol.messages import ControlMessage, Plan, Route, Source, StoreHeartbeat
-from tideover.protocol.records import Outcome, Record
+from tideover.protocol.records import EarlierCommit, Outcome, Record
 
 
 class Instruction(msgspec.Struct, frozen=True):
@@ -52,12 +52,14 @@ class ReadStore(Instruction, frozen=True):
         node_ids: Whose heartbeats to read; None for all.
         checkpoint_ids: Whose completely uploaded bundles to list.
         member_count: Read all heartbeats, whatever `node_ids` is, if there are more than this.
+        earlier: A checkpoint of `--keep` whose whole commit to read.
     """
 
     read_id: str
     node_ids: tuple[str, ...] | None
     checkpoint_ids: tuple[str, ...] = ()
     member_count: int | None = None
+    earlier: EarlierCommit | None = None
 
 
 class WriteHeartbeat(Instruction, frozen=True):

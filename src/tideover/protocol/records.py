@@ -195,8 +195,8 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         job: Present in record 0 only.
         commits: Unrevoked and unretired commits, newest first. The newest one that is at a
             boundary and in the store is never retired.
-        earlier: What `keep` retains beyond `commits`, last retired first. The job itself never
-            restores them.
+        earlier: What `keep` retains beyond `commits`, last retired first. A revocation may fall
+            back to one.
         keep: The last policy that a run of the job has set.
         revoked: Revoked commits, whose pieces are kept until a commit goes beyond them.
         flush: A retired memory commit that is still being uploaded. The next coordinator
@@ -310,17 +310,19 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         """Return the next record, from which an elected coordinator continues `fault_counts`."""
         return replace(self._create_next("eviction"), fault_counts=fault_counts)
 
-    def with_revocation(self, flush: Commit | None = None) -> "Record":
+    def with_revocation(self, fallback: Commit | None = None) -> "Record":
         """Return the next record, which revokes the newest commit.
 
-        `flush`, a retired commit that is still complete, replaces it unless the store has a newer.
+        `fallback`, a retired but complete commit, replaces it unless `commits` has a newer.
         """
         newest, *older = self.commits
-        if flush is not None and all(item.order[:2] < flush.order[:2] for item in older):
-            older.insert(0, flush)
+        if fallback is not None and all(item.order[:2] < fallback.order[:2] for item in older):
+            older.insert(0, fallback)
+        older_ids = {item.checkpoint_id for item in older}
         return replace(
             self._create_next("revoke", newest.checkpoint_id),
             commits=tuple(older),
+            earlier=tuple(item for item in self.earlier if item.checkpoint_id not in older_ids),
             revoked=(newest, *self.revoked),
         )
 

@@ -105,10 +105,14 @@ class PackStore:
         with ThreadPoolExecutor(TABLE_READER_COUNT, "pack-table") as executor:
             return [pack for pack in executor.map(read_pack, names) if pack is not None]
 
+    def list_other_keys(self, key: BundleKey) -> list[BundleKey]:
+        """Return the bundles of the same group in all other checkpoints."""
+        ids = self.store.list_directories(self._prefix)
+        return [(item, key[1]) for item in ids if item != key[0]]
+
     def read_other_packs(self, key: BundleKey) -> list[Pack]:
         """Read the tables of the packs of the same group in all other checkpoints."""
-        ids = self.store.list_directories(self._prefix)
-        keys = [(item, key[1]) for item in ids if item != key[0]]
+        keys = self.list_other_keys(key)
         return [pack for item in keys for pack in self.read_packs(item, self.list_names(item))]
 
     def sync_packs(self, packs: Iterable[Pack]) -> None:

@@ -1,6 +1,7 @@
 """Copies bundles between the cache and the store, in threads."""
 
 import asyncio
+import contextlib
 import functools
 import threading
 import time
@@ -16,12 +17,14 @@ from tideover.agent.cache.bundles import Bundle, split_indices
 from tideover.agent.cache.page_index import Digests, PageIds, Positions
 from tideover.agent.cache.page_store import create_scratch
 from tideover.agent.context import NodeContext
+from tideover.archive.pack_repair import repair_pack
 from tideover.archive.stored_pages import PageRange, Pages, StoredPages
 from tideover.errors import CorruptDataError, StoreError
 from tideover.paging import hash_pages
 from tideover.paging.slots import MISSING, PAGE_BYTES
 from tideover.protocol import history
 from tideover.protocol.identifiers import BundleKey
+from tideover.protocol.records import STORE_COMMIT_COUNT
 from tideover.store.base import Bytes
 from tideover.store.checkpoints import CheckpointStore, PieceEntry
 from tideover.store.commit_log import CommitLog
@@ -205,6 +208,7 @@ class Upload:
         self._window = UploadWindow(lambda: self._checkpoints.write_probe(bundle.key))
         self._cpus: list[int] = []
         self._verified_names: set[str] = set()  # Of the packs to read back before their reuse.
+        self._damaged_packs: list[Pack] = []
         self._cancellation, self._lock = threading.Event(), threading.Lock()
         self._waiting_bytes = 0
 
@@ -256,6 +260,16 @@ class Upload:
             [_run_streams(reuse_pack, plan.copies), _run_streams(upload_object, uploads)]
         )
         await _run_streams(upload_object, replacements)
+        # The replacements have pages that a repair may need. Without `--keep`, this flush retires
+        # the checkpoint of the damaged packs.
+        for pack in self._damaged_packs:
+            with contextlib.suppress(StoreError):  # It must not delay this checkpoint further.
+                await run_in_thread(self._repair_kept_pack, pack)
+
+    def _repair_kept_pack(self, pack: Pack) -> None:
+        tail = CommitLog(self._context.store).read_tail()
+        if tail and tail.keep and tail.keep.count > STORE_COMMIT_COUNT:
+            repair_pack(self._packs, pack, self._pace_read)
 
     def _plan_packs(self, ids: PageIds, digests: Digests) -> PackPlan:
         self._check_cancellation()
@@ -284,21 +298,24 @@ class Upload:
                     context.store.get_size, self._packs.get_object_key(pack)
                 ):
                     context.record(history.Problem(f"{damage}; its pages are uploaded again"))
+                    self._damaged_packs.append(pack)
                 return False
         return await context.call_store(self._packs.copy_pack, pack, self._bundle.key)
 
-    def _find_damage(self, pack: Pack, digests: Digests) -> CorruptDataError | None:
-        def pace(byte_count: int) -> None:
-            self._check_cancellation()
-            if (rate := self._flush_bucket.bytes_per_second) is not None:
-                self._wait_for_part(byte_count, rate)
-            self._context.cache.cores.rotate_thread(self._cpus)
-            self._context.inbound.consume(byte_count)
+    def _pace_read(self, byte_count: int) -> None:
+        self._check_cancellation()
+        if (rate := self._flush_bucket.bytes_per_second) is not None:
+            self._wait_for_part(byte_count, rate)
+        self._context.cache.cores.rotate_thread(self._cpus)
+        self._context.inbound.consume(byte_count)
 
+    def _find_damage(self, pack: Pack, digests: Digests) -> CorruptDataError | None:
         indices = np.sort(find_digests(pack.digests, digests))
         try:
             stored = StoredPages(self._packs, pack.key, may_substitute=lambda: False)
-            stored.download_range(PageRange(pack, indices, indices), lambda *_: None, pace)
+            stored.download_range(
+                PageRange(pack, indices, indices), lambda *_: None, self._pace_read
+            )
         except CorruptDataError as error:
             return error
         return None

@@ -10,6 +10,7 @@ from collections.abc import Iterable
 import msgspec
 
 from tideover.agent.context import NodeContext
+from tideover.archive.earlier_commits import read_restorable_commit
 from tideover.checkpoint.piece import PieceLabel
 from tideover.connections.requests import ChunkRequest
 from tideover.errors import CorruptDataError
@@ -63,7 +64,8 @@ async def repair_chunk(
 async def list_unusable_commits(context: NodeContext, error: DamagedChunkError) -> tuple[str, ...]:
     """Return the ids of the commits that may need the lost chunk.
 
-    The tables of a memory commit are on other nodes, so each one counts as needing it.
+    The tables of a memory commit are on other nodes, so each one counts as needing it. The
+    checkpoints of `--keep` are examined up to the newest one that does not.
 
     Raises:
         DamagedChunkError: All do, and the job has imported its start. It keeps them, so that it can
@@ -83,6 +85,13 @@ async def list_unusable_commits(context: NodeContext, error: DamagedChunkError) 
             commit.level == "memory"
             or await context.call_store(chunk_copies.needs_chunk, *arguments)
         )
+    for earlier in tail.earlier if tail else ():
+        if commit := await context.call_store(read_restorable_commit, log, earlier):
+            arguments = (store, context.job_id, commit, error.digest)
+            is_needed = await context.call_store(chunk_copies.needs_chunk, *arguments)
+            is_unusable[commit.checkpoint_id, commit.level] = is_needed
+            if not is_needed:
+                break
     results = {checkpoint_id: value for (checkpoint_id, _), value in is_unusable.items()}
     if context.settings.parameters.has_origin and all(results.values()):
         raise error

@@ -29,6 +29,8 @@ MAX_PENDING_BYTES = 256 << 20
 MAX_MEMORY_BYTES = 8 << 20
 # The writes that a freeze can neither restart nor wait for may reach this multiple of both.
 OVERDRAFT_FACTOR = 2
+# Once the store has taken nothing for that long, the disk also takes the most that one call writes.
+OUTAGE_SECONDS, OUTAGE_OVERDRAFT_BYTES = 2.0, 2 << 30
 MEMORY_CACHE_CHUNK_COUNT = 8
 UPLOAD_COUNT = 16
 MAX_BATCH_COUNT = 8  # The chunks of one upload, if the queue has enough for all uploaders.
@@ -75,6 +77,7 @@ class ChunkPool:
         self._pending: dict[bytes, PendingChunk] = {}
         self._queue: dict[bytes, PendingChunk] = {}  # Pending, and not being uploaded.
         self._pending_bytes = self._memory_bytes = 0
+        self._progress_time = 0.0  # Since then, chunks have been pending and none has been removed.
         self._snapshot_due_time = 0.0  # No chunk of the last snapshot is due later.
         self._memory_cache: dict[bytes, bytes] = {}
         self._fetches: SharedCalls[bytes, bytes] = SharedCalls()
@@ -114,9 +117,7 @@ class ChunkPool:
 
     async def wait_for_room(self) -> None:
         """May fail with `waits.REFUSAL_ERRNO`."""
-        while self._compute_fill_share() >= (
-            OVERDRAFT_FACTOR if self._waits.allows_overdraft else 1
-        ):
+        while not (self.has_room() or (self._waits.allows_overdraft and self._may_overdraw())):
             self._has_room.clear()
             await self._waits.wait_for_store(self._has_room.wait())
 
@@ -204,6 +205,13 @@ class ChunkPool:
             return 0
         return max(0, due_time - time.monotonic())
 
+    def _may_overdraw(self) -> bool:
+        max_bytes = OVERDRAFT_FACTOR * self._max_pending_bytes
+        if time.monotonic() - self._progress_time > OUTAGE_SECONDS:
+            max_bytes += OUTAGE_OVERDRAFT_BYTES
+        is_memory_full = self._memory_bytes >= OVERDRAFT_FACTOR * MAX_MEMORY_BYTES
+        return self._pending_bytes < max_bytes and not is_memory_full
+
     def _compute_fill_share(self) -> float:
         pending_share = self._pending_bytes / self._max_pending_bytes
         return max(pending_share, self._memory_bytes / MAX_MEMORY_BYTES)
@@ -212,6 +220,8 @@ class ChunkPool:
         holder = self._disk.add(digest, data, is_pinned=True) or bytes(data)
         due_time = time.monotonic() + UPLOAD_DELAY_SECONDS
         chunk = PendingChunk(digest, len(data), holder, due_time, is_new)
+        if not self._pending:
+            self._progress_time = time.monotonic()
         self._pending[digest] = self._queue[digest] = chunk
         self._count_pending(chunk, 1)
         self._has_work.set()
@@ -225,4 +235,5 @@ class ChunkPool:
             self._queue.pop(digest, None)
             self._disk.unpin(digest)
             self._count_pending(chunk, -1)
+            self._progress_time = time.monotonic()
             self._has_room.set()

@@ -3,9 +3,15 @@
 from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.coordinator.inventory import Inventory
 from tideover.protocol.coordinator.log import Log
+from tideover.protocol.coordinator.membership import Member
 from tideover.protocol.coordinator.store_reader import StoreReader
 from tideover.protocol.identifiers import BundleKey
-from tideover.protocol.records import Commit
+from tideover.protocol.records import Commit, Record
+
+# A holder that has only gone silent is awaited for this share of the running time that a revocation
+# would undo, up to this share of `max_loss_seconds`. See journal/silent-holders.md.
+SILENT_WAIT_SHARE = 0.25
+MAX_SILENT_WAIT_SHARE = 0.5
 
 
 class RestorePoint:
@@ -33,6 +39,12 @@ class RestorePoint:
         self._abandoned_ids = set(log.list_referenced_ids() if are_holders_gone else ())
         # Since when each bundle is missing: by the clock, and in time spent watching heartbeats.
         self._missing_since: dict[BundleKey, tuple[float, float]] = {}
+        self._silent_ids: set[str] = set()  # The lost nodes that may return.
+
+    def note_removal(self, member: Member) -> None:
+        """`member` is lost or evicted. It may only be paused, unless it is known to be ending."""
+        if member.is_safe and not (member.has_exited or member.is_closed):
+            self._silent_ids.add(member.node_id)
 
     def is_settled(self, *, is_awaited: bool) -> bool:
         """Return whether the log's newest commit, or the absence of any, may be acted on.
@@ -85,6 +97,9 @@ class RestorePoint:
         }
         self._reader.request_scan()
         wait_seconds = 0 if commit.checkpoint_id in self._abandoned_ids else 2 * timeout
+        holder_ids = (commit.holders[group] for group in missing_groups)
+        if commit.level == "memory" and all(map(self._silent_ids.intersection, holder_ids)):
+            wait_seconds = max(wait_seconds, self._compute_silent_wait(commit))
         # A holder that is cut off but still writes heartbeats will be back, or upload the bundle.
         announced_keys = {
             key for heartbeat in self._reader.heartbeats.list_alive() for key in heartbeat.bundles
@@ -95,6 +110,30 @@ class RestorePoint:
             and watched_seconds - watched_since >= wait_seconds
             for key, (since, watched_since) in self._missing_since.items()
         )
+
+    def _compute_silent_wait(self, commit: Commit) -> float:
+        fallback = self._log.tail.with_revocation(self._find_complete_flush()).newest_commit
+        seconds = commit.observed_seconds - (fallback.observed_seconds if fallback else 0.0)
+        max_seconds = MAX_SILENT_WAIT_SHARE * self._environment.parameters.max_loss_seconds
+        return min(SILENT_WAIT_SHARE * seconds, max_seconds)
+
+    def _create_revocation(self, commit: Commit) -> Record | None:
+        """Return None during the read of a checkpoint of `--keep` that may be the fallback."""
+        tail = self._log.tail
+        record = tail.with_revocation(self._find_complete_flush())
+        min_step = record.newest_commit.step if record.newest_commit else 0
+        for item in tail.earlier:
+            is_usable = item.checkpoint_id not in self._inventory.unusable_ids
+            if not (is_usable and min_step <= item.step <= commit.step):
+                continue
+            if item.checkpoint_id not in self._reader.earlier_commits:
+                self._reader.request_earlier_commit(item)
+                return None
+            earlier = self._reader.earlier_commits[item.checkpoint_id]
+            if earlier and earlier.order < commit.order:
+                is_newer = all(other.order < earlier.order for other in record.commits)
+                return tail.with_revocation(earlier) if is_newer else record
+        return record
 
     def _find_complete_flush(self) -> Commit | None:
         """Return the retired commit that is being flushed, unless one of its bundles is lost."""
@@ -108,7 +147,8 @@ class RestorePoint:
         return flush if is_complete else None
 
     def _revoke(self, commit: Commit, missing_groups: list[int]) -> None:
-        record = self._log.tail.with_revocation(self._find_complete_flush())
+        if (record := self._create_revocation(commit)) is None:
+            return
         lost_part = "its output files"
         if missing_groups:
             ranges = [

@@ -41,7 +41,8 @@ class Retention:
         tail = self._log.tail
         referenced_ids = self._log.list_referenced_ids()
         kept_ids = tuple(dict.fromkeys([*referenced_ids, *self.list_ids()]))
-        self._inventory.forget_other_checkpoints(kept_ids)
+        earlier_ids = tuple(item.checkpoint_id for item in tail.earlier)
+        self._inventory.forget_other_checkpoints(kept_ids + earlier_ids)
         marker = (
             *(
                 item.checkpoint_id
@@ -56,7 +57,7 @@ class Retention:
             self._flush_id = tail.flush.checkpoint_id
         if marker != self._kept_in_store and tail.leader == self._environment.leader:
             self._kept_in_store = marker
-            kept_ids += tuple(item.checkpoint_id for item in tail.earlier)
+            kept_ids += earlier_ids
             self._environment.output.append(
                 instructions.CollectGarbage(kept_ids, self._environment.create_epoch())
             )

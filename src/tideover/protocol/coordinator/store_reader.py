@@ -6,6 +6,7 @@ from collections.abc import Collection
 from tideover.protocol import events, instructions
 from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.liveness import HeartbeatTracker
+from tideover.protocol.records import Commit, EarlierCommit
 
 
 class StoreReader:
@@ -13,12 +14,15 @@ class StoreReader:
 
     Attributes:
         scanned_since: When the last completed scan was issued.
+        earlier_commits: The answers to `request_earlier_commit`, by checkpoint id.
         woke_at: When this process last continued after a suspension.
     """
 
     def __init__(self, environment: Environment) -> None:
         self.heartbeats = HeartbeatTracker(environment.parameters.failure_timeout_seconds)
         self.scanned_since = self.woke_at = -math.inf
+        self.earlier_commits: dict[str, Commit | None] = {}
+        self._requested_earlier: EarlierCommit | None = None
         self._environment = environment
         self._read: instructions.ReadStore | None = None
         self._issued_at = self._log_read_since = -math.inf
@@ -43,6 +47,10 @@ class StoreReader:
         """Make the next read a scan."""
         self._needs_scan = True
 
+    def request_earlier_commit(self, earlier: EarlierCommit) -> None:
+        """Have the next read add the whole commit to `earlier_commits`."""
+        self._requested_earlier = earlier
+
     def start_due_read(self, checkpoint_ids: Collection[str]) -> None:
         """Read the store: on request, and periodically to learn whether this leader is deposed."""
         environment, is_scan = self._environment, self._needs_scan
@@ -51,11 +59,12 @@ class StoreReader:
         is_due = environment.now - self._issued_at >= period or self.is_tail_stale
         # A recovery under a new coordinator may be waiting to learn which bundles are stored.
         is_first = is_scan and self.scanned_since == -math.inf
-        if self._read is None and (is_due or is_first):
+        if self._read is None and (is_due or is_first or self._requested_earlier):
             self._read = instructions.ReadStore(
                 environment.create_id(),
                 None if is_scan else (),
                 tuple(checkpoint_ids) if is_scan else (),
+                earlier=self._requested_earlier,
             )
             self._issued_at, self._needs_scan = environment.now, False
             environment.output.append(self._read)
@@ -67,5 +76,8 @@ class StoreReader:
         if self._read.node_ids is None:
             self.scanned_since = self._issued_at
             self.heartbeats.observe(event.heartbeats, self._environment.now)
+        if earlier := self._read.earlier:
+            self.earlier_commits[earlier.checkpoint_id] = event.earlier_commit
+            self._requested_earlier = None
         self._read, self._log_read_since = None, self._issued_at
         return True
