@@ -13,6 +13,7 @@ import msgspec
 from tideover.errors import CorruptDataError, ProgramError
 from tideover.mpi.data_plane.client import CLIENT_VERSION
 from tideover.mpi.data_plane.constants import STOP_REQUEST
+from tideover.mpi.data_plane.usage_checks import CHECKS_VARIABLE
 from tideover.mpi.hosting.arena import Arena
 from tideover.mpi.hosting.events import EventSet
 from tideover.mpi.hosting.loader import read_engine_image
@@ -90,7 +91,8 @@ class MpiService:
 
     def get_environment(self, rank: int) -> dict[str, str]:
         path = self._settings.socket_path
-        return self._variables | {"TIDEOVER_MPI_SOCKET": path, "TIDEOVER_MPI_RANK": str(rank)}
+        variables = {"TIDEOVER_MPI_SOCKET": path, "TIDEOVER_MPI_RANK": str(rank)}
+        return self._variables | variables | {CHECKS_VARIABLE: "1"}
 
     def add_connection(self, rank: int, peer_rank: int, descriptor: int) -> None:
         """Take ownership of `descriptor`."""

@@ -37,6 +37,7 @@ from tideover.mpi.data_plane.constants import (
 )
 from tideover.mpi.data_plane.requests import create_request
 from tideover.mpi.data_plane.state import Communicator, Datatype, Plane, Request, Route
+from tideover.mpi.data_plane.usage_checks import report_alias
 from tideover.native.functions import allocate_on_stack, clear_bytes, copy_bytes, native
 from tideover.native.structures import Int32Array, Structure, get_size
 from tideover.transport.engine.matching import is_same_element
@@ -255,6 +256,8 @@ def prepare_movement(plane: Plane, call: Call, route: Route) -> Request:
             input_use |= COPIES
         elif not plane.error:
             _select_block(inputs, outputs, route, rank)
+    if not plane.error and algorithm < NEIGHBOR_EXCHANGE:
+        _check_alias(plane, call, route, inputs, outputs, rank)
     is_vector = max(inputs.form, outputs.form) >= VECTOR_FORM or algorithm >= NEIGHBOR_EXCHANGE
     block_size = -1 if is_vector or plane.error else _measure_block(plane, inputs, outputs)
     has_type = is_vector and not is_inter and not plane.error
@@ -273,6 +276,28 @@ def prepare_movement(plane: Plane, call: Call, route: Route) -> Request:
         source = _stage_side(request, inputs, input_use)
         set_buffers(collective, source, _stage_side(request, outputs, output_use), block_size, 1)
     return request
+
+
+@native
+def _check_alias(
+    plane: Plane, call: Call, route: Route, inputs: _Side, outputs: _Side, rank: int
+) -> None:
+    """Detect, as MPICH does, a rank whose own block is in place without MPI_IN_PLACE."""
+    if inputs.datatype != outputs.datatype or not (inputs.block_count and outputs.block_count):
+        return
+    if call.arguments[0] == IN_PLACE or call.arguments[_count_parameters(inputs.form)] == IN_PLACE:
+        return
+    if route.variant == ALLTOALL:
+        is_alias = inputs.address == outputs.address and inputs.count == outputs.count
+        is_alias &= inputs.counts == outputs.counts and inputs.datatypes == outputs.datatypes
+        is_alias &= inputs.displacements == outputs.displacements
+    else:
+        datatype = inputs.datatype
+        source = _get_address(inputs, route, datatype, rank)
+        is_alias = source == _get_address(outputs, route, datatype, rank)
+        is_alias &= datatype.extent == datatype.size and _get_count(outputs, route, rank) != 0
+    if is_alias and _get_count(inputs, route, rank):
+        report_alias(plane, call, inputs.address)
 
 
 @native

@@ -36,6 +36,7 @@ from tideover.mpi.data_plane.requests import (
     set_status_error,
 )
 from tideover.mpi.data_plane.state import Communicator, Plane, Request, Route
+from tideover.mpi.data_plane.usage_checks import check_last_element
 from tideover.native.functions import native
 from tideover.native.structures import Int32Array
 from tideover.transport.engine.matching import cancel_receive
@@ -56,6 +57,8 @@ def _check_truncation(plane: Plane, request: Request, error: int) -> None:
     if not plane.error and is_truncated(request):
         set_error(plane, error, request.receive.header.size)
         plane.error_communicator = request.communicator.handle
+    elif not plane.error and request.mode == RECEIVE_MODE and request.receive:
+        check_last_element(plane, request)
 
 
 @native

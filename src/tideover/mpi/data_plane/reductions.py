@@ -63,6 +63,7 @@ from tideover.mpi.data_plane.state import (
     Request,
     Route,
 )
+from tideover.mpi.data_plane.usage_checks import report_alias
 from tideover.native import libc
 from tideover.native.functions import copy_bytes, native
 from tideover.native.heap import allocate
@@ -145,6 +146,8 @@ def prepare_reduction(plane: Plane, call: Call, route: Route) -> Request:
         input_count = 0
     check_buffer(plane, source, input_count, datatype)
     check_buffer(plane, target, output_count, datatype)
+    if arguments[0] == target and input_count and (algorithm != REDUCE or is_root) and not is_inter:
+        report_alias(plane, call, target)
     if plane.error:
         return Request(0)
     request = create_request(plane, communicator)
@@ -343,6 +346,8 @@ def reduce_locally(plane: Plane, call: Call) -> bool:
     reduction = find_reduction(plane, arguments[4], datatype)
     check_buffer(plane, arguments[0], count, datatype)
     check_buffer(plane, arguments[1], count, datatype)
+    if count and arguments[0] == arguments[1]:
+        report_alias(plane, call, arguments[0])
     if plane.error or not count:
         return False
     if not reduction.code:

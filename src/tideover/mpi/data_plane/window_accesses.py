@@ -8,6 +8,7 @@ from tideover.mpi.data_plane.client import WAIT_STAGE, Call
 from tideover.mpi.data_plane.requests import abandon_request, create_request, set_buffer
 from tideover.mpi.data_plane.state import Datatype, Plane, Request, Route
 from tideover.mpi.data_plane.transfers import begin_transfer
+from tideover.mpi.data_plane.usage_checks import ATOMIC_TYPE_ERROR, has_usage_checks
 from tideover.mpi.data_plane.window_state import MESSAGE_SIZE, Window, get_target
 from tideover.mpi.data_plane.window_targets import create_message, flush_target, send_message
 from tideover.native.functions import allocate_on_stack, clear_bytes, copy_bytes, native
@@ -66,6 +67,12 @@ def _set_buffer(plane: Plane, buffer: _Buffer, address: int, count: int, handle:
 
 
 @native
+def _is_comparable(datatype: Datatype, handle: int) -> bool:
+    """The handle of a derived datatype is negative."""
+    return handle > 0 and (datatype.has_exact_operations or not datatype.element)
+
+
+@native
 def _parse_access(plane: Plane, call: Call, variant: int, access: _Access) -> None:
     arguments, operation, target = call.arguments, constants.REPLACE_HANDLE, access.target
     if variant >= constants.FETCH_AND_OPERATE:
@@ -76,7 +83,9 @@ def _parse_access(plane: Plane, call: Call, variant: int, access: _Access) -> No
         _set_buffer(plane, access.result, arguments[index - 2], 1, handle)
         if variant == constants.COMPARE_AND_SWAP:
             access.comparand = arguments[1]
-            find_buffer_datatype(plane, access.comparand, 1, handle)
+            datatype = find_buffer_datatype(plane, access.comparand, 1, handle)
+            if datatype and not _is_comparable(datatype, handle) and has_usage_checks(call):
+                set_error(plane, ATOMIC_TYPE_ERROR, handle)
         else:
             operation = arguments[5]
     else:

@@ -17,6 +17,7 @@ from tideover.mpi.data_plane.requests import (
     is_complete,
 )
 from tideover.mpi.data_plane.state import Plane, Route
+from tideover.mpi.data_plane.usage_checks import has_usage_checks
 from tideover.mpi.data_plane.window_accesses import check_target_rank, find_window
 from tideover.mpi.data_plane.window_state import Window, get_target
 from tideover.mpi.data_plane.window_targets import flush_target, send_notification
@@ -121,6 +122,14 @@ def _is_valid_access(route: Route, access: int) -> bool:
 
 
 @native
+def _has_open_epoch(window: Window) -> bool:
+    for rank in range(window.communicator.transport.size):
+        if get_target(window, rank).access >= states.LOCKED:
+            return True
+    return window.state.is_started != 0 or window.state.is_exposed != 0
+
+
+@native
 def start_synchronization(plane: Plane, call: Call, route: Route) -> bool:
     """Return whether the call continues with `try_synchronization`."""
     window, variant = _find_call_window(plane, call, route), route.variant
@@ -147,6 +156,8 @@ def start_synchronization(plane: Plane, call: Call, route: Route) -> bool:
         stop = 0
     for index in range(rank, stop):
         is_valid &= _is_valid_access(route, get_target(window, index).access)
+    if variant == constants.FENCE and call.key < 0 and _has_open_epoch(window):  # MPI_Win_free.
+        is_valid = not has_usage_checks(call)
     if not is_valid:
         set_error(plane, constants.SYNCHRONIZATION_ERROR, 0)
         return False
@@ -154,6 +165,8 @@ def start_synchronization(plane: Plane, call: Call, route: Route) -> bool:
         state.is_fenced = not call.arguments[0] & constants.MODE_NOSUCCEED
     elif variant == constants.END_ACCESS:
         state.is_started = 0
+    elif variant == constants.LOCK and state.is_fenced and has_usage_checks(call):
+        state.is_fenced = 0
     for index in range(rank, stop):
         _synchronize_target(plane, call, route, window, index)
     call.completed_count = rank

@@ -1,6 +1,6 @@
 """Describes the engine's errors and waits to the user."""
 
-from tideover.mpi.data_plane import constants
+from tideover.mpi.data_plane import constants, usage_checks
 from tideover.mpi.data_plane.requests import get_request, is_complete
 from tideover.mpi.data_plane.state import Plane
 from tideover.transport import diagnosis
@@ -23,6 +23,12 @@ _ERRORS = {
     constants.OPERATION_ERROR: (_OP, "invalid reduction operation {handle:#x}"),
     constants.OPERAND_ERROR: (_OP, "operation {handle:#x} is not defined for the datatype"),
     constants.ELEMENT_ERROR: (_TYPE, "the numbers of sendtype and of recvtype differ in size"),
+    usage_checks.ALIAS_ERROR: (
+        _BUFFER,
+        f"the buffers are aliased; use MPI_IN_PLACE, or set {usage_checks.ALIAS_VARIABLE}=0",
+    ),
+    usage_checks.ATOMIC_TYPE_ERROR: (_TYPE, "datatype {handle:#x} is no predefined integer type"),
+    usage_checks.PARTIAL_ELEMENT_ERROR: (_TYPE, "a message of {value} bytes ends inside a number"),
     constants.COUNT_ERROR: (_COUNT, "invalid count={value}"),
     constants.BUFFER_ERROR: (_BUFFER, "a buffer with count={value} is a null pointer"),
     constants.IN_PLACE_ERROR: (_BUFFER, "MPI_IN_PLACE is not valid for this buffer"),

@@ -191,6 +191,8 @@ def free_window(context: Context, window: Window, adapter: int) -> int | Invoke 
     """An attribute's callback may free the memory, so it runs after a fence of its own."""
     if window.attributes and not context.call.stage:
         return Invoke("Win_fence", (0, window.handle), state=encode_state())
+    if window.attributes and context.call.stage == 1:
+        context.check_invoked_routine()
     if not is_replaying(context) and (callback := attributes.delete_attributes(context, window)):
         return callback
     return run_steps(context, _release_window(context, window))
