@@ -3,6 +3,8 @@
 Only a rank with `CHECKS_VARIABLE` gets them, so the jobs of earlier releases continue as before.
 """
 
+# mypy: disable-error-code="empty-body"
+
 import struct
 
 from tideover.mpi.data_plane.buffers import is_contiguous
