@@ -262,6 +262,31 @@ class FaultInjector:
             self._world.invariants.unusable_ids.add(commit.checkpoint_id)
             self._inject_kill(hosts[:1], duration)
 
+    def _inject_lost_chunk(self, hosts, duration):
+        """A node finds no copy of a chunk from some step on. Its search takes `duration`."""
+        world, host = self._world, hosts[0]
+        first_step = world.random.randint(0, world.highest_step)
+
+        def list_unusable_ids():
+            tail = world.store.records[-1]
+            commits = (*tail.commits, *filter(None, [tail.flush]))
+            memory_ids = {item.checkpoint_id for item in commits if item.level == "memory"}
+            later_ids = {i.checkpoint_id for i in (*commits, *tail.earlier) if i.step >= first_step}
+            return tuple(sorted(memory_ids | later_ids)), tail.output
+
+        def report(result):
+            checkpoint_ids, output = result
+            world.invariants.abandoned_ids.update(checkpoint_ids)
+            for checkpoint_id in checkpoint_ids:
+                host.record(history.BundleUnusable(checkpoint_id, 0, cause="output"))
+            host.deliver(events.CommitsUnusable(checkpoint_ids))
+            if output:
+                host.abandon_output(output.checkpoint_id)
+            else:
+                self._inject_rank_crash([host], 0)
+
+        host.call_later(duration, world.store.request, host, list_unusable_ids, report)
+
     def _inject_store_slowdown(self, hosts, duration):
         self._mark_disturbed(self._world.get_live_hosts(), duration + 4)
         self._raise_counter(self._world.store, "slowdown_count", duration)

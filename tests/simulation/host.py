@@ -138,6 +138,14 @@ class Host:
         if key in self.corrupt_keys and key in self.cache:
             self.deliver(events.BundleCorrupt(key))
 
+    def abandon_output(self, checkpoint_id):
+        """End each final publication of the output commit, as one that lacks a chunk does."""
+        for kind, key in list(self._operations):
+            if kind == "publish" and key[0] == checkpoint_id:
+                self._cancel_operation(kind, key)
+                self.deliver(events.CommitsUnusable((checkpoint_id,)))
+                self.deliver(events.BundleCorrupt(key, is_released=True))
+
     def report_store_error(self):
         if self.world.now - self._store_error_time > 5:
             self._store_error_time = self.world.now
@@ -265,9 +273,10 @@ class Host:
             return heartbeats, stored
 
         def request_tail(objects):
+            commit = order.earlier and store.get_earlier_commit(order.earlier)
             store.request(
                 self,
-                lambda: events.StoreRead(order.read_id, store.records[-1], *objects),
+                lambda: events.StoreRead(order.read_id, store.records[-1], *objects, commit),
                 self.deliver,
             )
 

@@ -33,6 +33,7 @@ class Invariants:
         self._groups = range(world.parameters.group_count)
         self.damaged_keys = set()
         self.unusable_ids = set()
+        self.abandoned_ids = set()  # They load, but a node has reported them as unusable.
         self.expected_errors = ["injected error"]
         self._node_fault_count = 0
         self._obstructions = []
@@ -68,6 +69,8 @@ class Invariants:
         self._proposals.add(subject)
         if record.kind != "revoke" or not is_new or record.checkpoint_id in self.unusable_ids:
             return
+        if record.checkpoint_id in self.abandoned_ids:
+            return
         since = world.now - SETTLING_TIMEOUTS * world.parameters.failure_timeout_seconds
         hosts = [host for host in world.get_live_hosts() if host.disturbed_until < since]
         stored_keys = {key for key in world.store.bundles if world.store.upload_times[key] < since}
@@ -101,6 +104,8 @@ class Invariants:
             )
         if record.kind == "commit" and previous.newest_commit:
             self._check_succession(previous.newest_commit, record.newest_commit)
+        if record.kind == "revoke":
+            self._check_fallback(record)
         if record.kind == "finish":
             keys = {(record.output.checkpoint_id, group) for group in self._groups}
             require(keys <= self._published, "P3: the job finishes with unpublished output")
@@ -127,7 +132,7 @@ class Invariants:
 
     def check_deletion(self, key):
         tail = self._world.store.records[-1]
-        commits = [commit for commit in (*tail.commits, tail.output) if commit]
+        commits = [commit for commit in (*tail.commits, *tail.earlier, tail.output) if commit]
         require(
             key[0] not in [commit.checkpoint_id for commit in commits],
             f"P1: {key} is deleted from the store while a record names it",
@@ -336,6 +341,16 @@ class Invariants:
             instance.generation == generation or not any(map(any, counts.values())),
             f"P3: {instance.id} starts from {position} with the messages {counts} in flight",
         )
+
+    def _check_fallback(self, record):
+        fallback, excluded_ids = record.newest_commit, self.unusable_ids | self.abandoned_ids
+        for commit in map(self._world.store.get_earlier_commit, record.earlier):
+            require(
+                commit.checkpoint_id in excluded_ids
+                or commit.order > record.revoked[0].order
+                or (fallback and commit.order < fallback.order),
+                f"P2: record {record.index} falls back beyond the kept {commit.checkpoint_id}",
+            )
 
     def _check_succession(self, previous, newest):
         """Every group of the newest commit has run on from the commit that it supersedes."""

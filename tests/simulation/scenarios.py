@@ -35,6 +35,8 @@ TAKEOVER_FAULT_KINDS = (
 FIRST_OVERLAP_SEED = 60_000_000
 # The seeds from this one on are those of the other kinds, with files that the groups share.
 FIRST_FILE_SEED = 70_000_000
+# The seeds from this one on are those of other kinds, with lost chunks and mostly with `--keep`.
+FIRST_CHUNK_SEED = 90_000_000
 FAULT_KINDS = (
     "reclaim",
     "reclaim",
@@ -196,6 +198,8 @@ def generate_scenario(seed):
     Three seeds in 23 also have a user's operations, every third job is open-ended, and every
     seventh skips its final flush.
     """
+    if seed >= FIRST_CHUNK_SEED:
+        return _generate_lost_chunks(seed)
     if seed >= FIRST_FILE_SEED:
         return _generate_shared_files(seed)
     if seed >= FIRST_OVERLAP_SEED:
@@ -224,6 +228,35 @@ def generate_scenario(seed):
         spare_count = scenario.spare_count + drain_count * scenario.group_count
         scenario = replace(scenario, spare_count=spare_count)
     return replace(scenario, faults=scenario.faults + operations)
+
+
+def _generate_lost_chunks(seed):
+    generator, offset = random.Random(f"chunks {seed}"), seed - FIRST_CHUNK_SEED
+    choose, uniform = generator.choice, generator.uniform
+    scenario = generate_scenario(choose((0, FIRST_PARTIAL_FAULT_SEED, FIRST_FILE_SEED)) + offset)
+    run_seconds, selectors = scenario.step_count * scenario.step_seconds, ("owner", "coordinator")
+    faults = [
+        Fault(uniform(0, run_seconds), "lost_chunk", choose(selectors), choose([0, 1, 5]), trigger)
+        for trigger in generator.sample((None, None, None, *TRIGGERS), choose([1, 1, 2]))
+    ]
+    faults = [
+        replace(
+            item, delay=uniform(0, 1) if item.trigger else 0.0, time=item.time * (not item.trigger)
+        )
+        for item in faults
+    ]
+    if generator.random() < 0.3:
+        time = uniform(0, run_seconds)
+        faults += [Fault(time, "corrupt_store"), Fault(time, "kill", "all")]
+    settings = {"keep_count": choose([None, 3, 10, 10]), "store_interval_seconds": 2.0}
+    return replace(
+        scenario,
+        seed=seed,
+        is_open_ended=False,
+        settings=scenario.settings | settings,
+        faults=(*scenario.faults[: choose([0, 2, 14])], *faults),
+        forbidden_counts=(),
+    )
 
 
 def _generate_shared_files(seed):

@@ -60,6 +60,10 @@ class Store:
             self._world.trace(STORE, record)
         return self.records[record.index]
 
+    def get_earlier_commit(self, earlier):
+        commits = self.records[earlier.index].commits
+        return next(item for item in commits if item.checkpoint_id == earlier.checkpoint_id)
+
     def write_heartbeat(self, node_id, heartbeat):
         if heartbeat is None:
             self.heartbeats.pop(node_id, None)

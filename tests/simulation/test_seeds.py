@@ -11,6 +11,7 @@ import pytest
 
 from tests.simulation.run import run_scenario
 from tests.simulation.scenarios import (
+    FIRST_CHUNK_SEED,
     FIRST_FILE_SEED,
     FIRST_LINK_SEED,
     FIRST_OVERLAP_SEED,
@@ -34,6 +35,8 @@ BATCH_SIZE = 20
         FIRST_OVERLAP_SEED,
         FIRST_FILE_SEED,
         FIRST_FILE_SEED + BATCH_SIZE,
+        FIRST_CHUNK_SEED,
+        FIRST_CHUNK_SEED + BATCH_SIZE,
     ],
 )
 def test_batch_of_seeds(first_seed):
