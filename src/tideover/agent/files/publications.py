@@ -258,6 +258,9 @@ class FilePublications:
             return commit is not None and commit.checkpoint_id == checkpoint_id and is_current()
 
         context, delay = self._context, PollDelay(self._context)
+        tail = await context.call_store(self._log.read_tail)
+        if tail and tail.newest_commit and tail.newest_commit.is_final:
+            return  # This node would write alone what all groups are about to share.
         while time.monotonic() < self._next_running_time:
             if not await context.call_store(is_newest):
                 return

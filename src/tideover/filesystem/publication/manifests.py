@@ -64,7 +64,7 @@ def upload_piece(
         verify_chunk(digest, piece.chunks[digest], "the piece")
         upload_chunk(store, digest, piece.chunks[digest], consume)
 
-    map_in_threads(upload_verified_chunk, piece.chunks)
+    map_in_threads(upload_verified_chunk, piece.chunks, RECORD_THREAD_COUNT)
     put_record(store, f"{prefix}/{group}", piece.manifest)
 
 

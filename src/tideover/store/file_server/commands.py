@@ -3,7 +3,9 @@
 import msgspec
 
 from tideover.store.base import FileAttributes, SharedUpload
-from tideover.store.contents import ObjectRange
+from tideover.store.contents import ObjectRange, get_item_size
+
+_MAX_SMALL_FILE_BYTES = 128 << 10
 
 
 class _Command(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -69,3 +71,16 @@ Command = (
     | CompleteUpload
     | CompareContents
 )
+
+
+def is_bulk_command(command: Command) -> bool:
+    """Return whether the bytes of `command` take longer than the calls for its files."""
+    match command:
+        case StageFiles(contents):
+            pass
+        case CompareContents(ranges):
+            contents = [content for _, _, content in ranges]
+        case _:
+            return isinstance(command, WriteRange)
+    byte_count = sum(get_item_size(item) for content in contents for item in content)
+    return byte_count > _MAX_SMALL_FILE_BYTES * len(contents)

@@ -28,6 +28,8 @@ from tideover.store.base import StoreFullError
 from tideover.store.commit_log import LOG_PREFIX
 from tideover.store.contents import InvalidSourceError
 from tideover.store.directory import DirectoryStore, MissingRootError, get_file_identity
+from tideover.store.file_server.affinity import CoreBinding
+from tideover.store.file_server.commands import is_bulk_command
 from tideover.store.file_server.replies import Reply, ReplyLog
 from tideover.store.file_server.signature import NONCE_HEADER, AuthenticationError, verify_signature
 from tideover.store.file_server.storage import (
@@ -36,6 +38,7 @@ from tideover.store.file_server.storage import (
     Bucket,
     MultipartUpload,
     RequestError,
+    decode_command,
     get_etag,
     verify_digest,
 )
@@ -76,20 +79,17 @@ class ServerState:
     replies: ReplyLog
     buckets: dict[str, Bucket] = field(default_factory=dict)
     uploads: dict[str, MultipartUpload] = field(default_factory=dict)
-    # Separate pools, so that a small request never queues behind bulk disk operations.
-    small_executor: ThreadPoolExecutor = field(
-        default_factory=lambda: ThreadPoolExecutor(32, "store-small")
-    )
-    bulk_executor: ThreadPoolExecutor = field(
-        default_factory=lambda: ThreadPoolExecutor(32, "store-bulk")
-    )
-    command_executor: ThreadPoolExecutor = field(
-        default_factory=lambda: ThreadPoolExecutor(8, "store-command")
-    )
-    # Many threads that list at once contend for the interpreter's lock, until all of them time out.
-    listing_executor: ThreadPoolExecutor = field(
-        default_factory=lambda: ThreadPoolExecutor(4, "store-listing")
-    )
+    binding: CoreBinding = field(default_factory=CoreBinding)
+
+    def __post_init__(self) -> None:
+        bind, exempt = self.binding.add_thread, self.binding.exempt_thread
+        # Separate pools, so that a small request never queues behind bulk disk operations.
+        self.small_executor = ThreadPoolExecutor(32, "store-small", bind)
+        self.bulk_executor = ThreadPoolExecutor(32, "store-bulk", exempt)
+        self.copy_executor = ThreadPoolExecutor(8, "store-copy", exempt)
+        self.batch_executor = ThreadPoolExecutor(8, "store-batch", bind)
+        # Many threads that list at once contend for the interpreter's lock, until all time out.
+        self.listing_executor = ThreadPoolExecutor(4, "store-listing", bind)
 
 
 class _RepeatedRequestError(Exception):
@@ -119,6 +119,7 @@ class RequestHandler:
                 request.headers,
                 time.time(),
             )
+            self._state.binding.note_request()
             self._check_available()
             self._check_repetition()
             response = await self._dispatch()
@@ -200,8 +201,9 @@ class RequestHandler:
                 await self._run(lambda: _COMMANDS[key](bucket, document))
                 return web.Response(headers={"ETag": '"0"'})
             case "PUT" if key == GUARDED_COMMAND_KEY:
-                execute = partial(bucket.execute_command, await self._receive_document())
-                result = await self._run(execute, self._state.command_executor)
+                command, state = decode_command(await self._receive_document()), self._state
+                executor = state.copy_executor if is_bulk_command(command) else state.batch_executor
+                result = await self._run(partial(bucket.execute_command, command), executor)
                 return web.Response(headers={"ETag": msgspec.json.encode([result]).decode()})
             case "PUT" if "uploadId" in request.query:
                 return await self._put_part(self._get_upload(bucket, key))

@@ -73,6 +73,7 @@ class FileServer:
                 replies,
             )
             stack.push_async_callback(asyncio.to_thread, _release_state, state)
+            stack.callback(state.binding.release_threads)
             stack.callback(asyncio.create_task(_expire_uploads(state)).cancel)
 
             async def handle_request(request: web.BaseRequest) -> web.StreamResponse:
@@ -109,7 +110,8 @@ async def _expire_uploads(state: ServerState) -> None:
 def _release_state(state: ServerState) -> None:
     state.small_executor.shutdown()
     state.bulk_executor.shutdown()
-    state.command_executor.shutdown(cancel_futures=True)
+    state.copy_executor.shutdown()
+    state.batch_executor.shutdown()
     state.listing_executor.shutdown()
     for upload in state.uploads.values():
         upload.abort()

@@ -1,5 +1,6 @@
 """The file server's authentication: AWS Signature Version 4 with keys derived from the token."""
 
+import functools
 import hashlib
 import hmac
 import re
@@ -64,23 +65,34 @@ def verify_signature(
     )
     timestamp = headers["x-amz-date"]
     request_digest = hashlib.sha256(_encode(canonical_request)).hexdigest()
-    digest = _encode(f"AWS4{secret_key}")
-    for message in [*scope.split("/"), f"AWS4-HMAC-SHA256\n{timestamp}\n{scope}\n{request_digest}"]:
-        digest = hmac.digest(digest, _encode(message), "sha256")
-    if not hmac.compare_digest(digest.hex(), signature):
+    signer = _create_signer(secret_key, scope).copy()
+    signer.update(_encode(f"AWS4-HMAC-SHA256\n{timestamp}\n{scope}\n{request_digest}"))
+    if not hmac.compare_digest(signer.hexdigest(), signature):
         raise AuthenticationError("the request was signed with a different token")
 
     try:
-        signing_time = datetime.strptime(timestamp, "%Y%m%dT%H%M%SZ").replace(tzinfo=UTC)
+        skew_seconds = abs(now - _parse_timestamp(timestamp))
     except ValueError:
         raise AuthenticationError(f"x-amz-date {timestamp!r} is not a timestamp") from None
-    skew_seconds = abs(now - signing_time.timestamp())
     if skew_seconds > MAX_CLOCK_SKEW_SECONDS:
         raise AuthenticationError(
             f"the clocks of the client and the server differ by {skew_seconds:.0f} s, and the "
             f"limit is {MAX_CLOCK_SKEW_SECONDS} s"
         )
     return signature
+
+
+@functools.lru_cache(16)
+def _create_signer(secret_key: str, scope: str) -> hmac.HMAC:
+    key = _encode(f"AWS4{secret_key}")
+    for message in scope.split("/"):
+        key = hmac.digest(key, _encode(message), "sha256")
+    return hmac.new(key, digestmod="sha256")
+
+
+@functools.lru_cache(256)
+def _parse_timestamp(timestamp: str) -> float:
+    return datetime.strptime(timestamp, "%Y%m%dT%H%M%SZ").replace(tzinfo=UTC).timestamp()
 
 
 def _encode(text: str) -> bytes:

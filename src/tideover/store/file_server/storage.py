@@ -158,12 +158,8 @@ class Bucket:
         """Execute a write to `MOVE_SPECIAL_FILES_KEY`."""
         self.store.move_special_files(*_decode_arguments(document, tuple[str, str]))
 
-    def execute_command(self, document: bytes) -> object:
+    def execute_command(self, command: commands.Command) -> object:
         """Execute a write to `GUARDED_COMMAND_KEY`, and return its result."""
-        try:
-            command = _command_decoder.decode(document)
-        except msgspec.DecodeError as error:
-            raise RequestError(400, "InvalidRequest", f"invalid command: {error}") from error
         store = self.store
         match command:
             case commands.StageFiles(contents, output_id):
@@ -382,6 +378,13 @@ def verify_digest(digest: str, expected_digest: str) -> None:
         raise RequestError(
             400, "XAmzContentSHA256Mismatch", f"the body has digest {digest}, not {expected_digest}"
         )
+
+
+def decode_command(document: bytes) -> commands.Command:
+    try:
+        return _command_decoder.decode(document)
+    except msgspec.DecodeError as error:
+        raise RequestError(400, "InvalidRequest", f"invalid command: {error}") from error
 
 
 def _decode_arguments(document: bytes, argument_type: type[_Arguments]) -> _Arguments:
