@@ -108,3 +108,15 @@ def test_large_hand_copied_file_is_compared_by_content_if_its_time_differs(machi
     machine.install().join(is_new=True)
     with pytest.raises(ConfigurationError, match=r"local\.py' has another modification time"):
         machine.install(time=2000).join()
+
+
+def test_node_stops_hashing_once_another_has_created_the_record(machine, store, monkeypatch):
+    key = f"{software.get_record_prefix(JOB_ID)}/software"
+    record = store.get(key)
+    store.delete(key)
+    (machine.prefix / "local.py").write_text("value = 2")
+    monkeypatch.setattr(software, "RECORD_POLL_SECONDS", 0)
+    monkeypatch.setattr(software.zlib, "compress", None)  # It encodes no record of its own.
+    monkeypatch.setattr(software, "_compute_digest", lambda path: store.put(key, record) or b"own")
+    with pytest.raises(ConfigurationError, match=r"local\.py' was edited"):
+        machine.join()

@@ -5,8 +5,10 @@ The installers' databases describe most files. The others were edited or added b
 """
 
 import contextlib
+import itertools
 import os
 import sys
+import time
 import zlib
 from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -21,6 +23,7 @@ from tideover.filesystem.content.stored_records import (
     get_record_prefix,
     put_record,
     read_or_create_record,
+    read_record,
 )
 from tideover.sandbox.settings import SPECIAL_DIRECTORIES, list_read_only_directories
 from tideover.store.base import Store
@@ -32,7 +35,10 @@ MAX_LISTED_COUNT = 10
 HASHED_LIMITS = (4 << 30, 50_000)
 # Every node hashes the newest of those, and the rest only if their mtimes differ.
 REHASHED_LIMITS = (128 << 20, 3000)
-HASHING_THREAD_COUNT = 8
+# A new machine's disk is cold, so the check mostly waits for single reads.
+THREAD_COUNT = 8
+# A node that hashes for the record looks this often whether a faster one has created it.
+RECORD_POLL_SECONDS = 1.5
 # These describe the machine, or are generated anew for each one.
 _SKIPPED_PATHS = {
     *SPECIAL_DIRECTORIES,
@@ -68,9 +74,15 @@ def check_software(store: Store, job_id: str, hidden_paths: Iterable[str], is_ne
 
     def encode_software() -> bytes:
         paths = _select_newest_files(files, *HASHED_LIMITS)
-        with ThreadPoolExecutor(HASHING_THREAD_COUNT) as executor:
+        poll_time = time.monotonic() + RECORD_POLL_SECONDS
+        with ThreadPoolExecutor(THREAD_COUNT) as executor:
             for path, digest in zip(paths, executor.map(_compute_digest, paths), strict=True):
                 files[path].digest = digest
+                if not is_new and time.monotonic() >= poll_time:
+                    if record := read_record(store, key):
+                        executor.shutdown(cancel_futures=True)
+                        return msgspec.msgpack.decode(record, type=bytes)
+                    poll_time = time.monotonic() + RECORD_POLL_SECONDS
         return zlib.compress(msgspec.msgpack.encode(Software(installation.packages, files)), 1)
 
     if is_new:
@@ -121,11 +133,12 @@ def _compare_files(
             return "has another modification time, and its content is not compared"
         return "was edited, added or removed on one of them"
 
-    return [
-        f"the file {os.fsdecode(path)!a} {describe_difference(path)}"
-        for path in sorted({*first, *present})
-        if not is_equal(path)
-    ]
+    paths = sorted({*first, *present})
+    with ThreadPoolExecutor(THREAD_COUNT) as executor:
+        shares = (paths[index::THREAD_COUNT] for index in range(THREAD_COUNT))
+        results = executor.map(lambda share: [item for item in share if not is_equal(item)], shares)
+        changed_paths = sorted(itertools.chain(*results))
+    return [f"the file {os.fsdecode(path)!a} {describe_difference(path)}" for path in changed_paths]
 
 
 def _list_local_files(
@@ -133,8 +146,10 @@ def _list_local_files(
 ) -> Iterator[tuple[bytes, LocalFile]]:
     directories = [path for path in list_read_only_directories() if path not in skipped_paths]
     import_paths = set(map(os.path.realpath, sys.path))
-    while directories:
-        with contextlib.suppress(OSError), os.scandir(directories.pop()) as entries:
+
+    def scan_directory(directory: str) -> tuple[list[str], list[tuple[bytes, LocalFile]]]:
+        subdirectories, files = [], []
+        with contextlib.suppress(OSError), os.scandir(directory) as entries:
             for entry in entries:
                 if entry.path in skipped_paths or entry.name in _SKIPPED_NAMES:
                     continue
@@ -142,12 +157,19 @@ def _list_local_files(
                     # A virtual environment does not see the packages of its base.
                     is_unused = entry.name == "site-packages" and entry.path not in import_paths
                     if not is_unused and not entry.name.endswith(".dist-info"):
-                        directories.append(entry.path)
+                        subdirectories.append(entry.path)
                 elif entry.is_file(follow_symlinks=False):
                     status = entry.stat(follow_symlinks=False)
                     if not installation.has_file(entry.path, status):
                         file = LocalFile(status.st_size, int(status.st_mtime))
-                        yield os.fsencode(entry.path), file
+                        files.append((os.fsencode(entry.path), file))
+        return subdirectories, files
+
+    with ThreadPoolExecutor(THREAD_COUNT) as executor:
+        while directories:
+            results = list(executor.map(scan_directory, directories))
+            directories = [path for subdirectories, _ in results for path in subdirectories]
+            yield from (item for _, files in results for item in files)
     for path in installation.list_removed_files():
         yield os.fsencode(path), LocalFile(-1, 0)
 
