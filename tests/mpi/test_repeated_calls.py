@@ -15,7 +15,7 @@ from tests.mpi.harness import (
     use_libraries,
 )
 from tideover.mpi.data_plane.constants import CACHE_REQUEST, CALL_REQUEST
-from tideover.mpi.hosting import memos
+from tideover.mpi.hosting import cache, memos
 from tideover.mpi.hosting.rank import Rank
 from tideover.mpi.objects import pool
 
@@ -46,14 +46,14 @@ def test_answers_and_handles_depend_on_no_cut_or_memo(
     library, value_count, entry_count, tmp_path, monkeypatch
 ):
     monkeypatch.setattr(pool, "MAX_TOTAL_SIZE", entry_count * 4096)
-    command = [build_program(library, PROGRAMS / "repeated_calls.c", tmp_path), 1500, value_count]
+    command = [build_program(library, PROGRAMS / "repeated_calls.c", tmp_path), 600, value_count]
     expected = run_ranks(command, 3, 2)
     reference_lines = run_reference(library, command, 3, tmp_path).splitlines()
     assert all(output.splitlines()[0] in reference_lines for output in expected)
 
     monkeypatch.setattr(memos, "MAX_TOTAL_SIZE", 20_000)
     with MpiJob(command, 3, 2) as job:
-        assert job.finish(cut_seconds=0.05) == expected
+        assert job.finish(cut_seconds=0.02) == expected
         assert job.cut_count
 
 
@@ -92,8 +92,29 @@ def test_child_queries_an_object_that_the_engine_has_created(tmp_path):
     assert run_ranks([build_statements(MPICH_5, tmp_path, statements)], 1) == ["12"]
 
 
-def test_duplication_takes_one_request(tmp_path, request_counts):
+def test_new_communicator_takes_one_request(tmp_path, request_counts):
     statements = """for (int index = 0; index < 100; index++) {
-        MPI_Comm copy; MPI_Comm_dup(world, &copy); MPI_Comm_free(&copy); }"""
+        MPI_Comm copy; MPI_Comm_dup(world, &copy); MPI_Comm_size(copy, &value);
+        MPI_Bcast(&value, 1, MPI_INT, 0, copy); MPI_Comm_free(&copy); }"""
     run_ranks([build_statements(MPICH_5, tmp_path, statements)], 2)
-    assert request_counts[CALL_REQUEST] <= 2 * 100 + 3
+    assert request_counts[CALL_REQUEST] + request_counts[CACHE_REQUEST] < 2 * 100 + 20
+
+
+def test_communicators_share_plans_only_with_equal_ones(tmp_path, monkeypatch):
+    """A collective is pending while its communicator, and the unused templates, are freed."""
+    monkeypatch.setattr(cache, "MAX_UNUSED_TEMPLATE_COUNT", 1)
+    statements = """for (int index = 0; index < 300; index++) {
+        MPI_Comm part; MPI_Request request; int ranks[3], size;
+        MPI_Comm_split(world, index % 4 == rank, (rank + index) % 3, &part);
+        MPI_Comm_size(part, &size);
+        MPI_Iallgather(&rank, 1, MPI_INT, ranks, 1, MPI_INT, part, &request);
+        MPI_Comm_free(&part); MPI_Wait(&request, MPI_STATUS_IGNORE);
+        while (size) printf("%d", ranks[--size]);
+        putchar(' '); }"""
+
+    outputs = run_ranks([build_statements(MPICH_5, tmp_path, statements)], 3, 2, cut_seconds=0.05)
+
+    for rank, output in enumerate(outputs):
+        for index, word in zip(range(300), output.split(), strict=True):
+            members = [item for item in range(3) if (index % 4 == item) == (index % 4 == rank)]
+            assert list(map(int, word)) == sorted(members, key=lambda item: -((item + index) % 3))

@@ -142,6 +142,9 @@ class Call(Protocol):
         A pending request keeps the descriptors that it uses.
         """
 
+    def add_communicator(self, handle: int) -> None:
+        """Describe a new communicator to the engine, before it asks."""
+
     def update_state(self, handle: int) -> None:
         """Tell the engine that a handler has created, committed or freed an object of the pool."""
 

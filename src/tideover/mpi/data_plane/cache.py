@@ -125,4 +125,4 @@ def find_plan(
     plane: Plane, communicator: Communicator, algorithm: int, order: int, size_class: int, root: int
 ) -> Plan:
     variant = algorithm << 2 | order
-    return Plan(fetch_value(plane, PLAN_KEY, communicator, variant, size_class, root))
+    return Plan(fetch_value(plane, PLAN_KEY, communicator.template, variant, size_class, root))

@@ -52,7 +52,7 @@ FINISHED_TRANSFER, GENERALIZED_REQUEST = 6, 7
 
 # The variants of `HANDLER_ROUTE` besides 0, which `shortcuts.py` runs.
 COMMIT_SHORTCUT, FREE_SHORTCUT, TRANSLATION_SHORTCUT, PACKED_SIZE_SHORTCUT = range(1, 5)
-GRID_RANK_SHORTCUT, COORDINATES_SHORTCUT = range(5, 7)
+GRID_RANK_SHORTCUT, COORDINATES_SHORTCUT, RANK_SHORTCUT, SIZE_SHORTCUT = range(5, 9)
 # The values of `ObjectState.value`. A group or an operation is committed at its creation.
 FREED_STATE, UNCOMMITTED_STATE, COMMITTED_STATE = range(3)
 # The special values of `KeyPart.size`, and that of `KeyPart.length_index`.

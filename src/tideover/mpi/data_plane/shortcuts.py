@@ -20,6 +20,8 @@ def answer_call(plane: Plane, call: Call, route: Route) -> bool:
     shortcut, arguments, plane.key_word_count = route.variant, call.arguments, 0
     if not shortcut:
         return route.has_memos and repeat_call(plane, call, route)
+    if constants.RANK_SHORTCUT <= shortcut <= constants.SIZE_SHORTCUT:
+        return _get_rank_or_size(plane, arguments, shortcut == constants.RANK_SHORTCUT)
     if shortcut == constants.TRANSLATION_SHORTCUT:
         return _translate_ranks(plane, arguments)
     if shortcut == constants.PACKED_SIZE_SHORTCUT:
@@ -86,6 +88,16 @@ def _translate_ranks(plane: Plane, arguments: Int64Array) -> bool:
 @native
 def _find_communicator(plane: Plane, handle: int) -> Communicator:
     return Communicator(fetch_value(plane, constants.COMMUNICATOR_KEY, handle, 0, 0, 0))
+
+
+@native
+def _get_rank_or_size(plane: Plane, arguments: Int64Array, is_rank: bool) -> bool:
+    """(communicator, result)"""
+    communicator, result = _find_communicator(plane, arguments[0]), Int32Array(arguments[1])
+    if not communicator or not result:
+        return False
+    result[0] = communicator.local_rank if is_rank else communicator.local_size
+    return True
 
 
 @native

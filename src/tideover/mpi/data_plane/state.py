@@ -109,6 +109,7 @@ class Communicator(Structure):
     The `transport` of an intercommunicator has the ranks of both groups. Messages go to its
     `peer_count` ranks from `first_peer` on, and `local_rank` is one of the `local_size` others.
     `axes` has the length and the periodicity of each dimension of a Cartesian topology.
+    Communicators with one `template` have the same plans.
     """
 
     transport: Inline[state.Communicator]
@@ -123,6 +124,7 @@ class Communicator(Structure):
     local_size: int
     axis_count: int
     axes: Int32Array
+    template: int
 
 
 class Group(Structure):

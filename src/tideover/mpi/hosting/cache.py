@@ -4,6 +4,8 @@ from array import array
 from collections import defaultdict
 from collections.abc import Hashable
 
+from msgspec.structs import replace
+
 from tideover.mpi.calls import Cached, CommunicatorDescriptor, ControlPlane, DatatypeDescriptor
 from tideover.mpi.data_plane import constants
 from tideover.mpi.data_plane.cache import compute_bucket
@@ -19,7 +21,7 @@ from tideover.mpi.data_plane.state import (
 )
 from tideover.mpi.data_plane.window_state import Window
 from tideover.mpi.hosting.arena import create_structure, store_bytes
-from tideover.mpi.hosting.communicators import HostedCommunicator
+from tideover.mpi.hosting.communicators import CommunicatorTemplate, HostedCommunicator
 from tideover.mpi.hosting.datatypes import PREDEFINED_OPERATIONS, create_datatype, free_datatype
 from tideover.mpi.hosting.files import HostedFiles
 from tideover.mpi.hosting.memos import Memos, set_key_parts
@@ -34,6 +36,7 @@ Key = tuple[int, int, int, int, int]
 # Its collectives have context 1, and no communicator of the program has a context below 2.
 _FINAL_CONTEXT = 0
 _FINAL_HANDLE = 0
+MAX_UNUSED_TEMPLATE_COUNT = 16
 
 
 def _list_window_keys(window: Window) -> list[Key]:
@@ -62,6 +65,9 @@ class Cache:
         self._entries: dict[Key, CacheEntry] = {}
         self._keys_by_handle: defaultdict[int, list[Key]] = defaultdict(list)
         self._plan_keys: defaultdict[int, list[Key]] = defaultdict(list)
+        self._templates: dict[CommunicatorDescriptor, CommunicatorTemplate] = {}
+        self._templates_by_address: dict[int, CommunicatorTemplate] = {}
+        self._unused_templates: dict[CommunicatorTemplate, None] = {}  # The oldest is the first.
         self._live_communicators: dict[int, Communicator] = {}
         self._invalidated_handles: set[int] = set()
         self._retired: list[Communicator | Datatype] = []
@@ -92,8 +98,9 @@ class Cache:
         kind, handle = missing.kind, missing.first
         if kind == constants.PLAN_KEY:
             key = (kind, handle, missing.second, missing.third, missing.fourth)
-            communicator = self.communicators[Communicator(handle)]
-            plan = communicator.create_plan(*divmod(missing.second, 4), *key[3:])
+            plan = self._templates_by_address[handle].create_plan(
+                *divmod(missing.second, 4), *key[3:]
+            )
             self._plan_keys[handle].append(key)
             self._insert(key, plan)
             return plan
@@ -104,10 +111,17 @@ class Cache:
             constants.GROUP_KEY: self._create_group,
             constants.FILE_KEY: self.files.create_file,
         }[kind]
-        if value := describe(handle):
+        return self._add_descriptor(kind, handle, describe(handle))
+
+    def _add_descriptor(self, kind: int, handle: int, value: int) -> int:
+        if value:
             self._keys_by_handle[handle].append((kind, handle, 0, 0, 0))
             self._insert((kind, handle, 0, 0, 0), value)
         return value
+
+    def add_communicator(self, handle: int) -> None:
+        """Spare the engine the miss of a new communicator."""
+        self._add_descriptor(constants.COMMUNICATOR_KEY, handle, self.find_communicator(handle))
 
     def find_communicator(self, handle: int) -> int:
         """A communicator keeps its structure, which numbers its collectives, until it is freed."""
@@ -124,9 +138,11 @@ class Cache:
         return is_same and self._live_communicators.get(handle) == communicator
 
     def _add_communicator(self, handle: int, descriptor: CommunicatorDescriptor) -> Communicator:
-        hosted = HostedCommunicator(
-            self._plane.engine, handle, descriptor, self._settings.group_size
-        )
+        if (template := self._templates.get(key := replace(descriptor, context=0))) is None:
+            template = CommunicatorTemplate(self._plane.engine, key, self._settings.group_size)
+            self._templates[key] = self._templates_by_address[template.structure] = template
+        self._unused_templates.pop(template, None)
+        hosted = HostedCommunicator(template, handle, descriptor)
         self.communicators[hosted.structure] = hosted
         return hosted.structure
 
@@ -213,8 +229,7 @@ class Cache:
                 return ObjectState(0)
             self._states[handle] = state = create_structure(ObjectState)
             state.handle, state.value, state.null_handle = handle, pooled.value, pooled.null_handle
-            self._keys_by_handle[handle].append((constants.STATE_KEY, handle, 0, 0, 0))
-            self._insert((constants.STATE_KEY, handle, 0, 0, 0), state)
+            self._add_descriptor(constants.STATE_KEY, handle, state)
         return self._states[handle]
 
     def update_state(self, handle: int) -> None:
@@ -267,7 +282,7 @@ class Cache:
             self.invalidate(handle)
 
     def free_unused(self) -> None:
-        if not self._invalidated_handles:
+        if not self._invalidated_handles and not self._retired:
             return
         for handle in self._invalidated_handles & self._live_communicators.keys():
             if not self.is_live(self._live_communicators[handle]):
@@ -282,9 +297,18 @@ class Cache:
                 self.files.type_maps.pop(item, None)
                 free_datatype(item)
             else:
-                for key in self._plan_keys.pop(item, ()):
-                    self._remove(key)
-                self.communicators.pop(item).free()
+                self._free_communicator(self.communicators.pop(item))
+
+    def _free_communicator(self, hosted: HostedCommunicator) -> None:
+        hosted.free()
+        if not hosted.template.user_count:
+            self._unused_templates[hosted.template] = None
+        if len(self._unused_templates) > MAX_UNUSED_TEMPLATE_COUNT:
+            del self._unused_templates[template := next(iter(self._unused_templates))]
+            del self._templates[template.descriptor], self._templates_by_address[template.structure]
+            for key in self._plan_keys.pop(template.structure, ()):
+                self._remove(key)
+            template.free()
 
     def _insert(self, key: Key, value: int) -> None:
         self._entries[key] = entry = create_structure(CacheEntry)

@@ -1,5 +1,6 @@
 """Writes communicators, and the plans of their collectives, into an arena."""
 
+import ctypes
 import functools
 from array import array
 
@@ -16,7 +17,7 @@ from tideover.mpi.data_plane.constants import (
 from tideover.mpi.data_plane.state import Communicator
 from tideover.mpi.hosting.arena import create_structure, store_bytes
 from tideover.native import heap
-from tideover.native.structures import Int32Array
+from tideover.native.structures import Int32Array, get_size
 from tideover.transport.engine import schedules
 from tideover.transport.engine.state import Engine, Plan
 from tideover.transport.plans import mpich_order
@@ -32,19 +33,19 @@ from tideover.transport.plans.topology import Topology
 
 # The most nodes that exchange small values in one round of a collective.
 _RADIX = 4
+_COMMUNICATOR_SIZE = get_size(Communicator)
 
 
-class HostedCommunicator:
-    """A communicator in the selected heap.
+class CommunicatorTemplate:
+    """What the communicators of equal ranks and topology share, in the selected heap.
 
     Attributes:
+        structure: Lacks a handle and a context. Its address is part of the key of each plan.
         plans: The description of each of its plans, by address.
     """
 
-    def __init__(
-        self, engine: Engine, handle: int, descriptor: CommunicatorDescriptor, group_size: int
-    ) -> None:
-        self.descriptor, self._group_size = descriptor, group_size
+    def __init__(self, engine: Engine, descriptor: CommunicatorDescriptor, group_size: int) -> None:
+        self.descriptor, self._group_size, self.user_count = descriptor, group_size, 0
         self.plans: dict[Plan, PlanDescription] = {}
         self.structure = structure = create_structure(Communicator)
         local, remote = descriptor.members, descriptor.remote_members
@@ -56,14 +57,14 @@ class HostedCommunicator:
         structure.first_peer, structure.peer_count = self._remote.start, len(self._remote)
         structure.local_rank, structure.local_size = local.index(engine.rank), len(local)
         transport = structure.transport
-        transport.engine, transport.context = engine, descriptor.context
+        transport.engine, structure.template = engine, structure
         transport.rank, transport.size = members.index(engine.rank), len(members)
         stride = members[1] - members[0] if len(members) > 1 else 1
         if members == tuple(range(members[0], members[0] + stride * len(members), stride)):
             transport.first_member, transport.stride = members[0], stride
         else:
             transport.members = Int32Array(store_bytes(array("i", members).tobytes()))
-        structure.handle, structure.destination_count = handle, len(descriptor.destinations)
+        structure.destination_count = len(descriptor.destinations)
         structure.source_count = -1 if descriptor.sources is None else len(descriptor.sources)
         structure.sources = Int32Array(store_bytes(array("i", descriptor.sources or ()).tobytes()))
         if descriptor.axes:
@@ -131,4 +132,22 @@ class HostedCommunicator:
         heap.free(self.structure.transport.members)
         heap.free(self.structure.sources)
         heap.free(self.structure.axes)
+        heap.free(self.structure)
+
+
+class HostedCommunicator:
+    """A communicator in the selected heap."""
+
+    def __init__(
+        self, template: CommunicatorTemplate, handle: int, descriptor: CommunicatorDescriptor
+    ) -> None:
+        self.template, self.descriptor = template, descriptor
+        self.plans, self.add_plan = template.plans, template.add_plan
+        data = ctypes.string_at(template.structure, _COMMUNICATOR_SIZE)
+        self.structure = Communicator(store_bytes(data))
+        self.structure.handle, self.structure.transport.context = handle, descriptor.context
+        template.user_count += 1
+
+    def free(self) -> None:
+        self.template.user_count -= 1
         heap.free(self.structure)

@@ -103,6 +103,8 @@ _SHORTCUTS = {
     "Op_free": (constants.FREE_SHORTCUT, "OP_NULL"),
     "Group_translate_ranks": (constants.TRANSLATION_SHORTCUT, ""),
     "Pack_size": (constants.PACKED_SIZE_SHORTCUT, ""),
+    "Comm_rank": (constants.RANK_SHORTCUT, ""),
+    "Comm_size": (constants.SIZE_SHORTCUT, ""),
     "Cart_rank": (constants.GRID_RANK_SHORTCUT, ""),
     "Cart_coords": (constants.COORDINATES_SHORTCUT, ""),
 }

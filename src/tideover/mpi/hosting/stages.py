@@ -93,6 +93,9 @@ class Stage:
     def invalidate(self, dependency: Hashable) -> None:
         self._cache.invalidate(dependency)
 
+    def add_communicator(self, handle: int) -> None:
+        self._cache.add_communicator(handle)
+
     def update_state(self, handle: int) -> None:
         self._cache.update_state(handle)
 

@@ -58,6 +58,7 @@ def add_communicator(
     communicator.is_handler_unset = is_handler_unset
     communicator.context = hash_integers((*keys, *communicator.all_members))
     tables.communicators[handle] = communicator
+    context.call.add_communicator(handle)
     return handle
 
 
@@ -106,12 +107,12 @@ def gather_integers(communicator: Communicator, values: Sequence[int], *state: o
     )
 
 
-@register_handler("Comm_rank", is_cached=True)
+@register_handler("Comm_rank")
 def get_rank(context: Context, communicator: Communicator) -> int:
     return communicator.rank
 
 
-@register_handler("Comm_size", is_cached=True)
+@register_handler("Comm_size")
 def get_size(context: Context, communicator: Communicator) -> int:
     return len(communicator.members)
 
