@@ -1,5 +1,6 @@
 """A file's bytes, through checkpoints, evictions, a full disk and an unreachable store."""
 
+import array
 import asyncio
 import contextlib
 import errno
@@ -235,3 +236,23 @@ async def test_many_small_files_are_sealed_before_the_cut(job, monkeypatch):
     group = await job.restore(await job.take_checkpoint())
     for inode in range(100):
         assert await group.contents.read(inode, 0, 3) == b"%3d" % inode
+
+
+@pytest.mark.parametrize("disk_bytes", [None, 0])
+async def test_lists_of_ranges_equal_writes_to_an_array(job, monkeypatch, disk_bytes):
+    """Without a disk, a block with many extents cannot be merged once its chunks are stored."""
+    monkeypatch.setattr(content_store, "MAX_EXTENT_COUNT", 6)
+    generator, expected = random.Random(0), bytearray(2 * MIB)
+    group = await job.start(disk_bytes=disk_bytes)
+    for index in range(100):
+        ranges, data = array.array("q"), bytearray()
+        for _ in range(generator.randrange(1, 30)):
+            offset, size = MIB + generator.randrange(-3000, 3000), generator.randrange(1, 300)
+            expected[offset : offset + size] = part = generator.randbytes(size)
+            ranges.extend((offset, size))
+            data += part
+        group.contents.write_ranges(1, ranges, data)
+        if index % 10 == 0:
+            assert await group.contents.read(1, 0, 2 * MIB) == expected
+            await wait_for_uploads(job)
+    assert await group.contents.read(1, 0, 2 * MIB) == expected

@@ -1,6 +1,7 @@
 """A storage in memory, with an agent's channel for the harness."""
 
 import asyncio
+import copy
 import os
 import pickle
 import stat
@@ -18,7 +19,7 @@ BLOCK_BYTES = 1 << 16
 
 
 class MemoryContents:
-    """Every call suspends once, as a real store's may, except for a write within the capacity."""
+    """Every coroutine suspends once, as a real store's may."""
 
     def __init__(self, blocks):
         self.blocks, self.write_error = blocks, None
@@ -34,8 +35,7 @@ class MemoryContents:
         return data[start : start + size]
 
     async def write(self, inode, offset, data):
-        if len(data) > self.get_write_capacity(inode, offset):
-            await asyncio.sleep(0)
+        await asyncio.sleep(0)
         if self.write_error:
             raise self.write_error
         self._store(inode, offset, data)
@@ -52,8 +52,13 @@ class MemoryContents:
         with open(path, "rb") as file:
             self._store(inode, 0, file.read(size))
 
-    def get_write_capacity(self, inode, offset):
-        return 0 if self.write_error or inode % 3 == 0 else BLOCK_BYTES - offset % BLOCK_BYTES
+    def can_write_ranges(self, inode, offset):
+        return not self.write_error and inode % 3 != 0
+
+    def write_ranges(self, inode, ranges, data):
+        for offset, size in zip(ranges[::2], ranges[1::2], strict=True):
+            self._store(inode, offset, bytes(data[:size]))
+            data = data[size:]
 
     def get_shared_capacity(self):
         return BLOCK_BYTES
@@ -170,6 +175,8 @@ class MemoryStorage:
                 return
             elif name == "fail_writes":
                 result, self.contents.write_error = None, OSError(*arguments, "injected")
+            elif name == "count_calls":
+                result = next(copy.copy(self._file_system._peers._call_ids))
             elif name == "count_bytes":
                 blocks = self.contents.blocks.items()
                 result = {inode: sum(map(len, parts.values())) for inode, parts in blocks}

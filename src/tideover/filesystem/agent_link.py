@@ -17,6 +17,7 @@ from tideover.filesystem import agent_messages as messages
 from tideover.filesystem.content.chunk_pool import ChunkPool
 from tideover.filesystem.content.piece import NEW_INPUT_SCOPE, Snapshot, read_piece
 from tideover.filesystem.content.store import ContentStore
+from tideover.filesystem.event_loop import ServerLoop, create_independent_context
 from tideover.filesystem.inputs.view import HostView
 from tideover.filesystem.references import FileReference
 from tideover.filesystem.settings import FileServerSettings
@@ -101,9 +102,11 @@ class AgentLink:
         self._channel = AsyncChannel(
             self._connection, _decoder, self._handle_message, lambda: is_closed.set_result(None)
         )
+        if isinstance(loop, ServerLoop):
+            loop.add_independent_descriptor(self._connection.fileno())
         tasks = [
             loop.create_task(self._run_commands()),
-            loop.create_task(self._pool.upload_chunks()),
+            loop.create_task(self._pool.upload_chunks(), context=create_independent_context()),
         ]
         try:
             done, _ = await asyncio.wait([is_closed, *tasks], return_when=asyncio.FIRST_COMPLETED)

@@ -29,7 +29,8 @@ FuseDescriptors = tuple[int, int]
 
 _MOUNT_POLL_SECONDS = 0.002
 _MAX_BACKGROUND_REQUESTS = 0xFFFF  # The kernel would hold back a RELEASE beyond this count.
-_READ, _WRITE = int(Opcode.READ), int(Opcode.WRITE)
+_WRITE = int(Opcode.WRITE)
+_MAX_BATCH_COUNT = 32  # The requests that are dispatched before the loop's other work.
 _OPCODES_WITHOUT_REPLY = (Opcode.FORGET, Opcode.BATCH_FORGET)
 
 
@@ -82,6 +83,7 @@ class FuseDevice:
         self._mapped_writes: set[asyncio.Task[None]] = set()
         self._answer_early: Callable[[int, Request], bytes | None] | None = None
         self._held_requests: list[tuple[int, int, Request]] = []
+        self._end_fast_path: Callable[[], Any] = bool
         os.set_blocking(self._descriptor, False)
 
     async def start(self, answer_early: Callable[[int, Request], bytes | None]) -> None:
@@ -110,12 +112,15 @@ class FuseDevice:
         while self._held_requests:
             self._handle_request(*self._held_requests.pop(0), may_start_eagerly=False)
         if isinstance(loop, ServerLoop):
-            loop.set_fast_path(self._descriptor, self._serve_request, self.small_transfers.finish)
+            loop.remove_reader(self._descriptor)
+            self.small_transfers.set_descriptors(self._descriptor, loop.get_epoll_descriptor())
+            loop.set_fast_path(self._serve_requests, self.small_transfers.finish)
+            self._end_fast_path = loop.end_fast_path
 
     def read_requests(self) -> None:
         """Dispatch every request that the kernel has queued."""
         while size := self._read_request():
-            self._dispatch(size, may_start_eagerly=False)
+            self._dispatch(self._buffer[:size], may_start_eagerly=False)
 
     def _read_request(self) -> int:
         """Return the size of the request that is now in the buffer, or 0."""
@@ -124,28 +129,29 @@ class FuseDevice:
         except BlockingIOError:
             return 0
         except OSError as error:
-            # A read that coincides with the abort of the connection gets ECONNABORTED.
-            if error.errno not in (errno.ENODEV, errno.ECONNABORTED):
-                raise
-            asyncio.get_running_loop().remove_reader(self._descriptor)  # It is unmounted.
+            self._stop_reading(error)
             return 0
 
-    def _serve_request(self) -> bool:
-        """Return whether the next request was one of `small_transfers`."""
-        if not (size := self._read_request()):
-            return False
-        opcode, unique, node_id, _ = fuse.IN_HEADER.unpack_from(self._buffer)
-        body = self._buffer[fuse.IN_HEADER.size : size]
-        # Only a directory has a node id that is not its inode.
-        if opcode == _WRITE and self.small_transfers.defer_write(node_id, body):
-            self._send_reply(unique, 0, fuse.WRITE_OUT.pack(len(body) - fuse.TRANSFER_IN.size))
-            return True
-        if opcode == _READ and (data := self.small_transfers.try_read(node_id, body)) is not None:
-            self._send_reply(unique, 0, data)
-            return True
-        self.small_transfers.finish()
-        self._dispatch(size, may_start_eagerly=True)
-        return False
+    def _stop_reading(self, error: OSError) -> None:
+        # A read that coincides with the abort of the connection gets ECONNABORTED.
+        if error.errno not in (errno.ENODEV, errno.ECONNABORTED):
+            raise error
+        asyncio.get_running_loop().remove_reader(self._descriptor)  # It is unmounted.
+        self._end_fast_path()
+
+    def _serve_requests(self, timeout_ms: int) -> bool:
+        """Return whether the loop's other events may be ready."""
+        for _ in range(_MAX_BATCH_COUNT):
+            try:
+                request = self.small_transfers.serve(timeout_ms)
+            except OSError as error:
+                self._stop_reading(error)
+                break
+            if isinstance(request, bool):
+                return request
+            self._dispatch(request, may_start_eagerly=True)
+            timeout_ms = 0
+        return True
 
     async def wait_for_mapped_writes(self) -> bool:
         """Wait for the writes of mapped pages that are queued now. Return whether any was."""
@@ -194,10 +200,10 @@ class FuseDevice:
             flags >> 32,
         )
 
-    def _dispatch(self, size: int, *, may_start_eagerly: bool) -> None:
-        opcode, unique, node_id, pid = fuse.IN_HEADER.unpack_from(self._buffer)
-        end = fuse.IN_HEADER.size + fuse.TRANSFER_IN.size if opcode == _WRITE else size
-        body, data = bytes(self._buffer[fuse.IN_HEADER.size : end]), bytes(self._buffer[end:size])
+    def _dispatch(self, message: memoryview, *, may_start_eagerly: bool) -> None:
+        opcode, unique, node_id, pid = fuse.IN_HEADER.unpack_from(message)
+        end = fuse.IN_HEADER.size + fuse.TRANSFER_IN.size if opcode == _WRITE else len(message)
+        body, data = bytes(message[fuse.IN_HEADER.size : end]), bytes(message[end:])
         request = Request(self._node_ids.get_inode(node_id), node_id, pid, body, data)
         if self._answer_early is None:
             self._handle_request(opcode, unique, request, may_start_eagerly=may_start_eagerly)

@@ -2,12 +2,14 @@
 
 The home has a file's size and times, and its first stripe. Any other stripe belongs to the group
 that first writes it, so a rank's own file, and its own part of a large shared file, stay on its
-node. There is one copy of each byte, so a write is visible everywhere once it has returned. The
-size grows only after the bytes are stored.
+node. Only `read_leases` and `write_leases` keep a byte elsewhere, and the home recalls those. So a
+write is visible everywhere once it has returned. The size grows only after the bytes are stored.
 """
 
+import array
 import contextlib
 import errno
+import functools
 import stat
 from collections.abc import Iterator
 
@@ -21,6 +23,7 @@ from tideover.filesystem.manifest import open_stripe_table
 from tideover.filesystem.namespace import refuse_write
 from tideover.filesystem.page_caches import PageCaches
 from tideover.filesystem.peers import remote, repeatable
+from tideover.filesystem.read_leases import ReadLeases
 from tideover.filesystem.records import (
     MAX_FILE_BYTES,
     STRIPE_BYTES,
@@ -28,6 +31,9 @@ from tideover.filesystem.records import (
     is_private,
     raise_errno,
 )
+from tideover.filesystem.row_patterns import RowPattern
+from tideover.filesystem.small_transfers import ReadableRange, WritableRange
+from tideover.filesystem.write_leases import WriteLeases, find_end
 
 # The home relays a write of up to this size to its stripe, which saves one or two round trips.
 MAX_RELAYED_BYTES = 64 << 10
@@ -69,11 +75,15 @@ class FileData:
         self._caches, self._call, self._group = caches, context.peers.call, context.placement.group
         self._stripes = open_stripe_table(context.tables)
         self._size_mutexes = KeyedMutexes()
+        self.read_leases, self.write_leases = ReadLeases(context), WriteLeases(context, inodes)
+        caches.recall_leases = self._recall_leases
         context.peers.register_service(self)
 
     # On the group of the program.
 
-    async def read(self, inode: int, offset: int, size: int, *, is_for_cache: bool) -> bytes:
+    async def read(
+        self, inode: int, offset: int, size: int, *, is_for_cache: bool, may_lease: bool = False
+    ) -> bytes:
         known = self._context.kernel[inode]
         if is_for_cache and known.session:
             await self._caches.register_read(inode, known.session)
@@ -84,14 +94,41 @@ class FileData:
         home = self._context.placement.get_home(inode)
         if self._context.is_restoring:
             return await self._read_without_peers(inode, home, offset, size)
+        if may_lease and not is_for_cache and self._is_remote(inode, offset):
+            request_copy = functools.partial(self._read_range, inode, offset, size, self._group)
+            if (
+                data := await self.read_leases.try_read(inode, offset, size, request_copy)
+            ) is not None:
+                return data
         # A page that is being read is locked, so its read must not wait for an invalidation.
         reader = None if is_for_cache else self._group
-        extents = await self._call(home, self.locate_range, inode, offset, size, reader)
+        return (await self._read_range(inode, offset, size, reader, 0, 0))[1]
+
+    async def _read_range(
+        self, inode: int, offset: int, size: int, reader: int | None, start: int, byte_count: int
+    ) -> tuple[bool, bytes]:
+        """Return True and a copy of `byte_count` bytes from `start`, or False and the read."""
+        home = self._context.placement.get_home(inode)
+        arguments = inode, offset, size, reader, start, byte_count
+        has_lease, data, extents = await self._call(home, self.begin_read, *arguments)
         calls = [
-            self._call(group, self.read_content, inode, start, count)
-            for group, start, count in extents
+            self._call(group, self.read_content, inode, first, count)
+            for group, first, count in extents
         ]
-        return b"".join(await gather_results(calls))
+        return has_lease, b"".join(await gather_results(calls)) if calls else data
+
+    async def try_leased_write(self, inode: int, offset: int, data: bytes, tid: int) -> bool:
+        """Return whether the write is done. A lease for the thread's next ones may follow."""
+        is_shared = self._is_remote(inode, offset) or self.write_leases.has_grants(inode)
+        if not is_shared or len(data) > MAX_RELAYED_BYTES:
+            return False
+        home = self._context.placement.get_home(inode)
+
+        async def request(lease_id: int, pattern: RowPattern) -> tuple[int, int]:
+            arguments = inode, offset, data, self._group, lease_id, pattern
+            return await self._call(home, self.write_with_lease, *arguments)
+
+        return await self.write_leases.try_write(inode, offset, len(data), tid, request)
 
     async def write(self, inode: int, offset: int, data: bytes, *, is_mapped: bool) -> None:
         home, size = self._context.placement.get_home(inode), len(data)
@@ -122,34 +159,61 @@ class FileData:
     async def unlock_size(self, inode: int) -> None:
         await self._call(self._context.placement.get_home(inode), self.release_size_mutex, inode)
 
-    def get_write_capacity(self, inode: int, offset: int | None) -> int:
-        """Return the bytes that `write`, or with None `append`, can take now without a wait."""
+    def find_writable_range(
+        self, inode: int, offset: int | None, size: int
+    ) -> WritableRange | None:
+        """This method and the next are as those of `small_transfers.OpenFiles`."""
+        if offset is not None and (lease := self.write_leases.find_lease(inode, offset, size)):
+            byte_count = lease.pattern.count_bytes() - len(lease.data)
+            return WritableRange(lease.pattern, byte_count, None, lease.add_writes)
+        if (file_size := self._find_local_size(inode, offset)) is None:
+            return None
+        offset = file_size if offset is None else offset
+        start = offset - offset % STRIPE_BYTES
+        pattern = RowPattern(
+            max(start, self.read_leases.find_granted_end(inode)), start + STRIPE_BYTES
+        )
+        is_ready = self._context.contents.can_write_ranges(inode, offset)
+        if not is_ready or offset >= MAX_FILE_BYTES or not pattern.contains_range(offset, size):
+            return None
+        apply_writes = functools.partial(self._apply_writes, inode)
+        return WritableRange(pattern, STRIPE_BYTES, file_size, apply_writes)
+
+    def find_readable_range(
+        self, inode: int, offset: int, size: int, readahead_bytes: int
+    ) -> ReadableRange | None:
+        if (copy := self.read_leases.find_copy(inode, offset, size)) and copy.data:
+            return ReadableRange(copy.start, copy.data, None)
+        stripe_bytes = STRIPE_BYTES - offset % STRIPE_BYTES
+        if size > stripe_bytes or (file_size := self._find_local_size(inode, offset)) is None:
+            return None
+        size = min(max(size, readahead_bytes), stripe_bytes, file_size - offset)
+        data = self._context.contents.read_local(inode, offset, size) if size > 0 else b""
+        return None if data is None else ReadableRange(offset, data, file_size)
+
+    def _find_local_size(self, inode: int, offset: int | None) -> int | None:
+        """Return the file's size if the stripe at `offset`, or the last, needs no call or wait."""
         record = self._inodes.records.get(inode)
-        if record is None or self._context.placement.get_home(inode) != self._group:
-            return 0
-        if record.is_read_only or self._size_mutexes.is_held(inode):
-            return 0
+        if record is None or record.is_read_only or self._size_mutexes.is_held(inode):
+            return None
         if record.host_path is not None and not (record.is_forwarded and record.has_content):
-            return 0
-        offset = record.size if offset is None else offset
+            return None
+        if self._caches.delays_write(inode) or self.write_leases.has_grants(inode):
+            return None
+        is_remote = self._is_remote(inode, record.size if offset is None else offset)
+        return None if is_remote else record.size
+
+    def _apply_writes(
+        self, inode: int, ranges: "array.array[int]", data: bytearray, time_ns: int
+    ) -> None:
+        self._assign_stripe(inode, ranges[0] // STRIPE_BYTES, self._group)
+        self._context.contents.write_ranges(inode, ranges, data)
+        self._inodes.record_write(inode, find_end(ranges), time_ns)
+
+    def _is_remote(self, inode: int, offset: int) -> bool:
+        """Return whether another group has the file's size or the stripe at `offset`."""
         owner = self._stripes.get(inode, {}).get(offset // STRIPE_BYTES, self._group)
-        if owner != self._group or offset >= MAX_FILE_BYTES or self._caches.delays_write(inode):
-            return 0
-        capacity = self._context.contents.get_write_capacity(inode, offset)
-        return min(capacity, STRIPE_BYTES - offset % STRIPE_BYTES)
-
-    def read_local(self, inode: int, offset: int, size: int) -> bytes | None:
-        """Return what `read` would, or None. The range is within `get_write_capacity`."""
-        size = min(size, self._inodes.records[inode].size - offset)
-        return self._context.contents.read_local(inode, offset, size) if size > 0 else b""
-
-    @contextlib.contextmanager
-    def backdate_write(self, inode: int, time_ns: int) -> Iterator[None]:
-        """Give the write in this context the time at which the program made it."""
-        time_ns = max(time_ns, self._inodes.records[inode].ctime_ns + 1)
-        yield
-        record = self._inodes.records.modify(inode)
-        record.mtime_ns = record.ctime_ns = time_ns
+        return owner != self._group or self._context.placement.get_home(inode) != self._group
 
     async def get_attributes(self, inode: int, *, needs_mtime: bool = False) -> Attributes:
         """With `needs_mtime`, no earlier write through a mapping changes the times afterwards."""
@@ -215,6 +279,40 @@ class FileData:
     # On the home.
 
     @remote
+    async def begin_read(
+        self, inode: int, offset: int, size: int, reader: int | None, start: int, byte_count: int
+    ) -> tuple[bool, bytes, list[Extent]]:
+        """Lease `byte_count` bytes from `start` if possible, and then read those instead.
+
+        Return whether there is a lease, and either the bytes or their extents.
+        """
+        has_lease = bool(byte_count) and not (
+            self._caches.has_had_session(inode) or self.write_leases.has_grants(inode)
+        )
+        end = min(start + byte_count, self._inodes.get_record(inode).size)
+        if has_lease := has_lease and offset < end:
+            assert reader is not None
+            self.read_leases.grant_lease(inode, reader, start, end)
+            offset, size = start, end - start
+        extents = await self.locate_range(inode, offset, size, reader)
+        if len(extents) == 1 and extents[0][0] == self._group:
+            return has_lease, await self.read_content(inode, *extents[0][1:]), []
+        return has_lease, b"", extents
+
+    @remote
+    async def write_with_lease(
+        self, inode: int, offset: int, data: bytes, writer: int, lease_id: int, pattern: RowPattern
+    ) -> tuple[int, int]:
+        """Return the group of the stripe, and the end of the granted part of `pattern`, or 0."""
+        owner = await self.write_range(inode, offset, data, writer, None)
+        await self.read_leases.recall_range(inode, pattern.start, pattern.end)
+        if self._caches.has_had_session(inode) or self.read_leases.list_readers(
+            inode, *pattern[:2]
+        ):
+            return owner, 0
+        return owner, self.write_leases.grant_lease(inode, writer, lease_id, pattern)
+
+    @remote
     async def locate_range(
         self, inode: int, offset: int, size: int, reader: int | None
     ) -> list[Extent]:
@@ -222,6 +320,9 @@ class FileData:
         if reader is not None:
             await self._caches.flush_mappings(inode, reader, offset, size)
         self._adopt_input(inode)
+        await self.write_leases.recall_range(inode, offset, offset + size)
+        if offset + size > self._inodes.records[inode].size:  # Any lease may move the end.
+            await self.write_leases.recall_range(inode)
         size = min(size, self._inodes.records[inode].size - offset)
         stripes = self._stripes.get(inode, {})
         return [
@@ -237,18 +338,23 @@ class FileData:
         if offset + size > MAX_FILE_BYTES:
             raise_errno(errno.EFBIG)
         await self._prepare_content(inode)
+        await self.write_leases.recall_range(inode, offset, offset + size)
         if mapped_path is None:
             self._caches.mark_written(inode, writer)
         else:
             self._caches.check_mapped_write(inode, writer, mapped_path)
-        input_size, extents = self._inodes.records[inode].input_size, []
-        for index, start, count in _split_range(offset, size):
-            if index and index not in self._stripes.get(inode, ()):
-                self._stripes.setdefault(inode, {})
-                is_input = index * STRIPE_BYTES < input_size
-                self._stripes.modify(inode)[index] = self._group if is_input else writer
-            extents.append((self._stripes[inode][index] if index else self._group, start, count))
-        return extents
+        return [
+            (self._assign_stripe(inode, index, writer), start, count)
+            for index, start, count in _split_range(offset, size)
+        ]
+
+    def _assign_stripe(self, inode: int, index: int, writer: int) -> int:
+        """Return the group of the stripe, which becomes `writer` unless it has one."""
+        if index and index not in self._stripes.get(inode, ()):
+            self._stripes.setdefault(inode, {})
+            is_input = index * STRIPE_BYTES < self._inodes.records[inode].input_size
+            self._stripes.modify(inode)[index] = self._group if is_input else writer
+        return self._stripes[inode][index] if index else self._group
 
     @remote
     async def commit_range(
@@ -260,6 +366,7 @@ class FileData:
             record.size = max(record.size, offset + size)
             self._caches.mark_written(inode, writer)
             await self._caches.invalidate_range(inode, writer, offset, size, last_byte)
+            await self.read_leases.recall_range(inode, offset, offset + size)
         else:
             self._caches.mark_stale(inode, writer)
 
@@ -269,9 +376,9 @@ class FileData:
     ) -> bool:
         """Commit a write that had no `allocate_range`. Return False if it must be repeated.
 
-        That is so if a group may have written a mapped page back over it.
+        That is so if a group may have written a mapped page, or returned a lease, over it.
         """
-        if self._caches.has_had_session(inode):
+        if self._caches.has_had_session(inode) or self.write_leases.has_had_grant(inode, offset):
             return False
         await self.commit_range(inode, offset, size, writer, last_byte)
         return True
@@ -280,6 +387,7 @@ class FileData:
     async def append_data(self, inode: int, data: bytes, writer: int, has_lock: bool) -> int:
         assert not has_lock or self._size_mutexes.is_held(inode), inode
         async with contextlib.nullcontext() if has_lock else self._size_mutexes.hold(inode):
+            await self.write_leases.recall_range(inode)
             offset = self._inodes.get_record(inode).size
             await self.write_range(inode, offset, data, writer, None)
         return offset + len(data)
@@ -294,6 +402,7 @@ class FileData:
 
     @remote
     async def read_attributes(self, inode: int, needs_mtime: bool) -> Attributes:
+        await self.write_leases.recall_range(inode)
         if stat.S_ISDIR(self._inodes.get_record(inode).mode):
             await self._directories.collect_leases(inode)
         elif needs_mtime and self._caches.has_had_session(inode):
@@ -324,10 +433,17 @@ class FileData:
         groups = self._list_content_groups(inode)
         await gather_results([self._call(group, self.delete_content, inode) for group in groups])
         self._stripes.pop(inode, None)
+        self.read_leases.delete_file(inode)
+        self.write_leases.delete_file(inode)
+
+    async def _recall_leases(self, inode: int) -> None:
+        await self.write_leases.recall_range(inode)
+        await self.read_leases.recall_range(inode, 0, MAX_FILE_BYTES)
 
     async def _resize_file(self, inode: int, change: AttributeChange, writer: int) -> None:
         async with self._size_mutexes.hold(inode):
             await self._prepare_content(inode)
+            await self.write_leases.recall_range(inode)
             old_size, size = self._inodes.records[inode].size, change.size
             if size is None:
                 size = max(old_size, change.minimum_size or 0)
@@ -342,6 +458,7 @@ class FileData:
                     [self._call(group, self.truncate_content, inode, size) for group in groups]
                 )
                 await self._caches.invalidate_range(inode, writer, size, 0, b"")
+                await self.read_leases.recall_range(inode, size, MAX_FILE_BYTES)
             elif size > old_size:
                 await self._caches.invalidate_range(inode, writer, old_size, size - old_size, b"\0")
 

@@ -1,12 +1,14 @@
 """The kernel's requests on open files and directories."""
 
-import contextlib
+import array
 import dataclasses
 import errno
 import fcntl
 import itertools
 import os
 import stat
+from collections.abc import Coroutine
+from typing import Any
 
 import msgspec
 
@@ -29,9 +31,10 @@ from tideover.filesystem.range_requests import RangeRequests, is_list_ioctl, is_
 from tideover.filesystem.records import is_private, raise_errno
 from tideover.filesystem.references import LockKind
 from tideover.filesystem.rename_races import RenameRaces
-from tideover.filesystem.small_transfers import SmallTransfers, WriteRun
+from tideover.filesystem.small_transfers import ReadableRange, SmallTransfers, WritableRange
+from tideover.filesystem.transfer_kernel import CACHED_HANDLE_BIT
+from tideover.filesystem.write_leases import find_end
 
-_CACHED_HANDLE_BIT = 1 << 62
 _ACCESS_MASKS = {os.O_RDONLY: os.R_OK, os.O_WRONLY: os.W_OK, os.O_RDWR: os.R_OK | os.W_OK}
 
 
@@ -95,7 +98,7 @@ class FileRequests:
         session, handle = self.caches.add_handle(inode), next(self._handles)
         if is_private(inode):
             session.is_writable |= access_mode == os.O_RDWR
-            return fuse.OPEN_OUT.pack(handle | _CACHED_HANDLE_BIT, fuse.FOPEN_KEEP_CACHE)
+            return fuse.OPEN_OUT.pack(handle | CACHED_HANDLE_BIT, fuse.FOPEN_KEEP_CACHE)
         is_input = known.get_input_path() is not None
         if self.context.device.can_map_direct_files:
             is_cached = access_mode == os.O_RDONLY and is_input
@@ -112,16 +115,19 @@ class FileRequests:
         open_flags = 0 if is_cached else fuse.FOPEN_DIRECT_IO
         if session.has_read_pages or (is_cached and known.get_input_path() is not None):
             open_flags |= fuse.FOPEN_KEEP_CACHE
-        return fuse.OPEN_OUT.pack(handle | (_CACHED_HANDLE_BIT if is_cached else 0), open_flags)
+        return fuse.OPEN_OUT.pack(handle | (CACHED_HANDLE_BIT if is_cached else 0), open_flags)
 
     async def _handle_read(self, request: Request) -> bytes:
         handle, offset, size, read_flags, _ = fuse.TRANSFER_IN.unpack_from(request.body)
         if is_list_offset(offset):
             return await self._ranges.read(request, offset, size)
         is_for_cache = not read_flags & fuse.READ_LOCKOWNER
-        if not is_for_cache and not handle & _CACHED_HANDLE_BIT:
+        if not is_for_cache and not handle & CACHED_HANDLE_BIT:
             await self.caches.evict_range(request.inode, offset, size)
-        return await self.data.read(request.inode, offset, size, is_for_cache=is_for_cache)
+        may_lease = self._may_lease(request.inode, handle)
+        return await self.data.read(
+            request.inode, offset, size, is_for_cache=is_for_cache, may_lease=may_lease
+        )
 
     async def _handle_write(self, request: Request) -> bytes:
         handle, offset, size, _, flags = fuse.TRANSFER_IN.unpack_from(request.body)
@@ -130,38 +136,60 @@ class FileRequests:
             return fuse.WRITE_OUT.pack(0)
         is_mapped = fuse.is_mapped_write(request.body)
         is_announced = not is_mapped and self._appends.is_announced(request.pid, request.inode)
-        arguments = request.inode, handle, offset, request.data, flags
-        await self._write(
-            *arguments, is_mapped=is_mapped, appending_tid=request.pid if is_announced else None
-        )
+        is_plain = not (is_mapped or is_announced or flags & os.O_APPEND)
+        if (
+            is_plain
+            and self._may_lease(request.inode, handle)
+            and await self.data.try_leased_write(request.inode, offset, request.data, request.pid)
+        ):
+            self._record_size(request.inode, offset + size)
+        else:
+            arguments = request.inode, handle, offset, request.data, flags
+            appending_tid = request.pid if is_announced else None
+            await self._write(*arguments, is_mapped=is_mapped, appending_tid=appending_tid)
         return fuse.WRITE_OUT.pack(size)
 
-    def get_capacity(self, inode: int, handle: int, offset: int | None) -> int:
-        """This method and the next three are those of `small_transfers.LocalFiles`."""
+    def _is_direct(self, inode: int, handle: int) -> bool:
+        """Return whether a transfer needs no invalidation in this kernel, and no gate."""
         context, session = self.context, self.context.kernel[inode].session
         if context.is_restoring or not context.device.gate.is_open() or not session:
-            return 0
-        if handle & _CACHED_HANDLE_BIT or session.has_cached_writes:
-            return 0
-        if self._appends.has_append(inode):
-            return 0
-        return self.data.get_write_capacity(inode, offset)
+            return False
+        if is_private(inode):
+            return not session.is_invalidated
+        is_cached = handle & CACHED_HANDLE_BIT or session.has_cached_writes
+        return not is_cached and not self._appends.has_append(inode)
+
+    def _may_lease(self, inode: int, handle: int) -> bool:
+        is_shared = not is_private(inode) and not self.context.peers.is_isolated
+        return is_shared and self._is_direct(inode, handle)
+
+    def find_writable_range(
+        self, inode: int, handle: int, offset: int | None, size: int
+    ) -> WritableRange | None:
+        """This method and the next two are those of `small_transfers.OpenFiles`."""
+        if not self._is_direct(inode, handle):
+            return None
+        if (found := self.data.find_writable_range(inode, offset, size)) is None:
+            return None
+
+        def apply_writes(ranges: "array.array[int]", data: bytearray, time_ns: int) -> None:
+            found.apply_writes(ranges, data, time_ns)
+            self._record_size(inode, find_end(ranges))
+
+        return WritableRange(*found[:-1], apply_writes)
+
+    def find_readable_range(
+        self, inode: int, handle: int, offset: int, size: int, readahead_bytes: int
+    ) -> ReadableRange | None:
+        is_intercepted = self.context.device.handlers[Opcode.READ] != self._handle_read
+        if is_intercepted or is_private(inode) or not self._is_direct(inode, handle):
+            return None
+        if self.context.kernel[inode].get_input_path() is not None:
+            return None
+        return self.data.find_readable_range(inode, offset, size, readahead_bytes)
 
     def get_shared_capacity(self) -> int:
         return self.context.contents.get_shared_capacity()
-
-    def read_local(self, inode: int, offset: int, size: int) -> bytes | None:
-        is_intercepted = self.context.device.handlers[Opcode.READ] != self._handle_read
-        if is_intercepted or self.context.kernel[inode].get_input_path() is not None:
-            return None
-        return self.data.read_local(inode, offset, size)
-
-    def apply_run(self, inode: int, run: WriteRun) -> None:
-        data = b"".join(run.parts)
-        write = self._write(inode, run.handle, run.offset, data, run.flags, is_mapped=False)
-        with self.data.backdate_write(inode, run.time_ns), contextlib.suppress(StopIteration):
-            write.send(None)
-            raise AssertionError(f"a deferred write to inode {inode} has waited")
 
     async def _write(
         self,
@@ -176,7 +204,7 @@ class FileRequests:
     ) -> None:
         """`appending_tid` is the writing thread, if the tracer has announced its append."""
         size, is_append = len(data), appending_tid is not None or flags & os.O_APPEND
-        is_direct = not is_mapped and not handle & _CACHED_HANDLE_BIT
+        is_direct = not is_mapped and not handle & CACHED_HANDLE_BIT
         if is_direct:
             await self.caches.evict_range(inode, offset, 0 if is_append else size)
         if appending_tid is not None:
@@ -211,9 +239,15 @@ class FileRequests:
             self._record_size(request.inode, offset + size)
         return b""
 
-    def _handle_flush(self, request: Request) -> bytes:
+    def _handle_flush(self, request: Request) -> bytes | Coroutine[Any, Any, bytes]:
         _, owner = fuse.FLUSH_IN.unpack_from(request.body)
         self.locks.release_locks(request.inode, lambda lock: lock.owner == owner)
+        has_leases = self.data.write_leases.has_leases(request.inode)
+        return self._return_leases(request.inode) if has_leases else b""
+
+    async def _return_leases(self, inode: int) -> bytes:
+        """The last snapshot follows the ranks' exits without any request."""
+        await self.data.write_leases.return_leases(inode)
         return b""
 
     def _handle_release(self, request: Request) -> bytes:
@@ -221,6 +255,8 @@ class FileRequests:
         self.locks.release_locks(request.inode, lambda lock: lock.handle == handle)
         self._description_owners.pop(handle, None)
         self.caches.remove_handle(request.inode)
+        if not (known := self.context.kernel.find_inode(request.inode)) or not known.session:
+            self.data.read_leases.drop_copies(request.inode)
         return b""
 
     async def _handle_opendir(self, request: Request) -> bytes:
@@ -259,7 +295,7 @@ class FileRequests:
         handle, command, _ = fuse.IOCTL_IN.unpack_from(request.body)
         if command == CONTROL_IOCTL:
             return fuse.IOCTL_OUT + bytes([await self._calls.run_command(request)])
-        if is_list_ioctl(command) and not handle & _CACHED_HANDLE_BIT:
+        if is_list_ioctl(command) and not handle & CACHED_HANDLE_BIT:
             self._ranges.accept_list(request)
             return fuse.IOCTL_OUT
         if command == LOCK_DIRECTORY_IOCTL:
@@ -298,6 +334,8 @@ class FileRequests:
         """Return the path of a file with a lock that the image lacks, if there is one."""
         while await self.context.device.wait_for_mapped_writes():
             pass
+        await self.data.write_leases.return_leases()
+        self.data.read_leases.drop_copies()
         self.races.clear_lookups()
         listed_owners, self._description_owners = self._description_owners, {}
         for inode, lock in self.locks.list_all_locks():

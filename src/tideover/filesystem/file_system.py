@@ -55,6 +55,7 @@ class FileSystem:
         self._settings, self._fuse_descriptors = settings, fuse_descriptors
         self._log: ReadLog | None = None
         self._replay: ReadReplay | None = None
+        self._data: FileData | None = None
 
     def connect_storage(self, storage: Storage) -> None:
         self._storage = storage
@@ -95,7 +96,7 @@ class FileSystem:
             Namespace(context, inodes, directories),
             Locks(context, self._storage.waits),
         )
-        data = FileData(context, inodes, directories, caches)
+        data = self._data = FileData(context, inodes, directories, caches)
         self._inodes, self._directories = inodes, directories
         self._listings = Listings(context, inodes, directories)
         races = RenameRaces(context, inodes, namespace)
@@ -136,6 +137,8 @@ class FileSystem:
             # A stopped server answers no write, and a restoring one has had none.
             if self._tasks.failure is None and not self._context.is_restoring:
                 self.resume_requests()
+                assert self._data is not None
+                await self._data.write_leases.return_leases()
                 for inode in self._kernel.list_inodes():
                     known = self._kernel.find_inode(inode)
                     if known and known.session and known.session.is_writable:
@@ -170,6 +173,9 @@ class FileSystem:
 
     def pause_requests(self, report_paused: Callable[[], None]) -> None:
         """Start no request that may call a peer. Report when the running ones have ended."""
+        assert self._data is not None
+        self._data.write_leases.end_leases()
+        self._drop_copies()
         self._context.device.gate.close(report_paused)
 
     def resume_requests(self) -> None:
@@ -179,6 +185,7 @@ class FileSystem:
         self._peers.set_hold(checkpoint_id)
 
     def attach(self, generation: Epoch) -> None:
+        self._drop_copies()
         self._peers.set_generation(generation)
 
     def detach(self) -> None:
@@ -186,7 +193,12 @@ class FileSystem:
 
     def drop_connections(self, groups: tuple[int, ...]) -> None:
         """Forget the servers of `groups`, which a takeover has replaced."""
+        self._drop_copies()
         self._peers.drop_connections(set(groups))
+
+    def _drop_copies(self) -> None:
+        if self._data is not None:
+            self._data.read_leases.drop_copies()
 
     def add_connection(
         self, group: int, generation: Epoch, descriptor: int, is_outgoing: bool

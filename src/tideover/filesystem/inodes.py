@@ -40,6 +40,12 @@ class Inodes:
             record.mtime_ns = record.ctime_ns
         return record
 
+    def record_write(self, inode: int, end: int, time_ns: int) -> None:
+        """Add a write up to the offset `end`, which the program has made at `time_ns`."""
+        record = self.records.modify(inode)
+        record.mtime_ns = record.ctime_ns = max(time_ns, record.ctime_ns + 1)
+        record.size, record.is_changed = max(record.size, end), True
+
     def increment_counter(self, name: str) -> int:
         count = self.counters[name] = self.counters.get(name, 0) + 1
         return count

@@ -16,6 +16,7 @@ deadlock: each write would hold a page's lock while it waits to invalidate the o
 
 import asyncio
 import os
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
@@ -42,6 +43,10 @@ class _Registration(msgspec.Struct, array_like=True):
 
 
 class PageCaches:
+    """`recall_leases` ends the leases of an inode, which gets none once it has had a session."""
+
+    recall_leases: Callable[[int], Awaitable[None]]
+
     def __init__(self, context: ServerContext, inodes: Inodes) -> None:
         self._context, self._inodes, self._call = context, inodes, context.peers.call
         self._registrations: Table[int, dict[int, _Registration]] = context.tables.open_table(
@@ -206,6 +211,7 @@ class PageCaches:
         own = registrations[group]
         own.is_writable |= is_writable
         own.is_copy_only &= is_copy_only
+        await self.recall_leases(inode)
         if is_writable:
             await self.forward_input(inode)
         for other_group, other in list(registrations.items()):

@@ -39,6 +39,10 @@ class RequestGate:
         """Start `request` once the gate is open, or at once if it continues a sequence of `tid`."""
         while not self._is_open.is_set() and tid not in self._sequence_tids:
             await self._is_open.wait()
+        return await self.count_request(request)
+
+    async def count_request(self, request: Coroutine[Any, Any, Result]) -> Result:
+        """Run `request` even if the gate is closed. It finishes work that has been answered."""
         self._running_count += 1
         try:
             return await request

@@ -1,112 +1,186 @@
-"""Answers small reads and writes with little code. See journal/file-calls-in-steps.md.
+"""Lets native code answer reads and writes. See journal/native-file-calls.md.
 
-Adjacent writes are answered at once and applied together, if their handler would neither wait nor
-fail. Adjacent reads come from one larger read. The event loop's selector calls `finish` before any
-other code of the server runs. So no request, peer or snapshot can see the difference.
+A *slot* is a range of a file that can be written without a wait or an error, or a copy of a range.
+Writes are answered at once, and applied together. The event loop calls `finish` before any other
+code that can use a file. So no request, peer or snapshot can see the difference.
 """
 
-import dataclasses
+import array
+import ctypes
+import errno
+import mmap
 import os
-import time
-from typing import Protocol
+from collections.abc import Callable
+from typing import NamedTuple, Protocol
 
 from tideover.filesystem import kernel_protocol as fuse
+from tideover.filesystem import transfer_kernel as kernel
+from tideover.filesystem.records import MAX_FILE_BYTES, is_private
+from tideover.filesystem.row_patterns import RowPattern
+from tideover.native.build import FILE_TRANSFERS
+from tideover.native.structures import Int64Array
+from tideover.paging.library import get_function
 
+LOG_BYTES = 4 << 20
+MAX_SLOT_COUNT = 512
 READAHEAD_BYTES = 256 << 10
+_MAX_SKIPPED_BYTES = 16 << 10  # Between two reads that start a readahead.
+_READ, _WRITE = int(fuse.Opcode.READ), int(fuse.Opcode.WRITE)
+_BUCKET_BYTES = 8 * kernel.BUCKET_COUNT
+_SLOTS_BYTES = MAX_SLOT_COUNT * (kernel.SLOT_BYTES + kernel.FILE_BYTES)
+
+# Gets alternating offsets and sizes, their data, and the time of the last write.
+ApplyWrites = Callable[["array.array[int]", bytearray, int], None]
 
 
-@dataclasses.dataclass(slots=True)
-class WriteRun:
-    """Adjacent writes to one file, of which the last was at `time_ns`."""
+class WritableRange(NamedTuple):
+    """It takes up to `byte_count` bytes. Only the file's home knows `file_size`."""
 
-    handle: int
+    pattern: RowPattern
+    byte_count: int
+    file_size: int | None
+    apply_writes: ApplyWrites
+
+
+class ReadableRange(NamedTuple):
+    """It has all of a read, unless the file ends before that, at `file_size`."""
+
     offset: int
-    flags: int
-    capacity: int
-    parts: list[bytes]
-    size: int = 0
-    time_ns: int = 0
+    data: bytes
+    file_size: int | None
 
 
-@dataclasses.dataclass(slots=True)
-class _Readahead:
-    """The file's bytes from `offset` to `end`. `data` is shorter if the file ends there."""
-
-    handle: int
-    offset: int
-    end: int
-    data: memoryview
-
-
-class LocalFiles(Protocol):
+class OpenFiles(Protocol):
     """The part of the request handlers that needs no wait."""
 
-    def get_capacity(self, inode: int, handle: int, offset: int | None) -> int:
-        """Return the bytes that a write at `offset`, or with None an append, can take."""
+    def find_writable_range(
+        self, inode: int, handle: int, offset: int | None, size: int
+    ) -> WritableRange | None:
+        """Return None if the write needs its handler. An append has no `offset`."""
+
+    def find_readable_range(
+        self, inode: int, handle: int, offset: int, size: int, readahead_bytes: int
+    ) -> ReadableRange | None: ...
 
     def get_shared_capacity(self) -> int:
-        """Return the same for all files together."""
-
-    def apply_run(self, inode: int, run: WriteRun) -> None: ...
-
-    def read_local(self, inode: int, offset: int, size: int) -> bytes | None:
-        """Return None if the read needs its handler. `size` is within the capacity."""
+        """Return the bytes that all ranges with a `file_size` take together."""
 
 
 class SmallTransfers:
-    """The runs and readaheads since the server last ran other code."""
+    """The slots since the last `finish`."""
 
-    def __init__(self, files: LocalFiles) -> None:
+    def __init__(self, files: OpenFiles) -> None:
         self._files = files
-        self._runs: dict[int, WriteRun] = {}
-        self._readaheads: dict[int, _Readahead] = {}
-        self._remaining_bytes = 0
+        self._serve_requests = get_function(kernel.serve_requests, FILE_TRANSFERS)
+        self._serve_request = get_function(kernel.serve_request, FILE_TRANSFERS)
+        self._add_slot = get_function(kernel.add_slot, FILE_TRANSFERS)
+        self._set_range = get_function(kernel.set_range, FILE_TRANSFERS)
+        self._collect_writes = get_function(kernel.collect_writes, FILE_TRANSFERS)
+        self._log_offset = _BUCKET_BYTES + _SLOTS_BYTES
+        byte_count = self._log_offset + LOG_BYTES + kernel.REQUEST_BYTES
+        self._memory = memoryview(mmap.mmap(-1, byte_count, flags=mmap.MAP_PRIVATE))
+        self._address = _get_address(self._memory)
+        self._table = kernel.Table.create()
+        self._table.buckets = Int64Array(self._address)
+        self._table.log_limit = self._address + self._log_offset + LOG_BYTES
+        self._ranges = array.array("q", bytes(16 * kernel.MAX_WRITE_COUNT))
+        self._write_slots: dict[tuple[int, RowPattern], tuple[kernel.Slot, ApplyWrites]] = {}
+        self._read_slots: dict[int, tuple[kernel.Slot, ReadableRange]] = {}  # By handle.
+        self._clear_table()
 
-    def defer_write(self, inode: int, body: memoryview) -> bool:
-        """Return whether the WRITE request with `body` may be answered now."""
-        handle, offset, size, write_flags, flags = fuse.TRANSFER_IN.unpack_from(body)
-        if not self._runs:
-            self._remaining_bytes = self._files.get_shared_capacity()
-        if write_flags & fuse.WRITE_CACHE or size > self._remaining_bytes:
-            return False
-        is_append = flags & os.O_APPEND
-        if (run := self._runs.get(inode)) is None:
-            capacity = self._files.get_capacity(inode, handle, None if is_append else offset)
-            run = WriteRun(handle, offset, flags, capacity, [])
-        is_adjacent = is_append or offset == run.offset + run.size
-        if size > run.capacity or not is_adjacent or handle != run.handle or flags != run.flags:
-            return False
-        self._runs[inode] = run
-        run.parts.append(bytes(body[fuse.TRANSFER_IN.size :]))
-        run.size += size
-        run.capacity -= size
-        run.time_ns = time.time_ns()
-        self._remaining_bytes -= size
-        return True
+    def set_descriptors(self, device_descriptor: int, epoll_descriptor: int) -> None:
+        self._table.device_descriptor = device_descriptor
+        self._table.epoll_descriptor = epoll_descriptor
 
-    def try_read(self, inode: int, body: memoryview) -> memoryview | None:
-        """Return the reply to the READ request with `body`, or None if it needs its handler."""
-        handle, offset, size, read_flags, _ = fuse.TRANSFER_IN.unpack_from(body)
-        run, readahead = self._runs.get(inode), self._readaheads.get(inode)
-        # A run changes no byte after its end, and extends the file no further.
-        if run and (run.flags & os.O_APPEND or offset < run.offset + run.size):
-            return None
-        if not read_flags & fuse.READ_LOCKOWNER:  # It fills the page cache.
-            return None
-        is_near = readahead and readahead.handle == handle and offset - readahead.offset >= 0
-        if not (readahead and is_near and offset + size <= readahead.end):
-            if (capacity := self._files.get_capacity(inode, handle, offset)) < size:
-                return None
-            is_adjacent = readahead and is_near and offset <= readahead.end
-            read_size = min(max(size, READAHEAD_BYTES), capacity) if is_adjacent else size
-            if (data := self._files.read_local(inode, offset, read_size)) is None:
-                return None
-            readahead = _Readahead(handle, offset, offset + read_size, memoryview(data))
-            self._readaheads[inode] = readahead
-        return readahead.data[offset - readahead.offset :][:size]
+    def serve(self, timeout_ms: int) -> memoryview | bool:
+        """Return the next request that needs its handler, after `finish`. It must be copied.
+
+        Otherwise return whether the other events may be ready. Raise the device's `OSError`.
+        """
+        result = self._serve_requests(self._table, timeout_ms)
+        if result in (kernel.IS_IDLE, kernel.HAS_EVENTS, -errno.EAGAIN):
+            return result != kernel.IS_IDLE
+        if result < 0:
+            raise OSError(-result, os.strerror(-result))
+        if result == kernel.IS_FULL:
+            self.finish()
+            return True
+        start = self._table.request - self._address
+        request = self._memory[start : start + result]
+        if self._serve_with_new_slot(request):
+            return True
+        self.finish()
+        return request
 
     def finish(self) -> None:
-        """Apply the runs, and drop the readaheads."""
-        self._readaheads.clear()
-        while self._runs:
-            self._files.apply_run(*self._runs.popitem())
+        """Apply the logged writes, and drop all slots."""
+        if not self._write_slots and not self._read_slots:
+            return
+        write_slots, self._write_slots = self._write_slots, {}
+        for slot, apply_writes in write_slots.values():
+            if data := bytearray(slot.byte_count):
+                count = self._collect_writes(
+                    slot, self._ranges.buffer_info()[0], _get_address(data)
+                )
+                apply_writes(self._ranges[:count], data, slot.time_ns)
+        self._read_slots.clear()
+        self._clear_table()
+
+    def _clear_table(self) -> None:
+        self._memory[:_BUCKET_BYTES] = bytes(_BUCKET_BYTES)
+        self._table.free_address = self._address + _BUCKET_BYTES
+        self._table.request = kernel.Transfer(self._address + self._log_offset)
+
+    def _serve_with_new_slot(self, request: memoryview) -> bool:
+        opcode, _, inode, _ = fuse.IN_HEADER.unpack_from(request)
+        slot_count = len(self._write_slots) + len(self._read_slots)
+        if (opcode != _READ and opcode != _WRITE) or slot_count == MAX_SLOT_COUNT:
+            return False
+        fields = fuse.TRANSFER_IN.unpack_from(request, fuse.IN_HEADER.size)
+        handle, offset, size, transfer_flags, open_flags = fields
+        if offset >= MAX_FILE_BYTES:
+            return False
+        if opcode == _READ:
+            is_direct = transfer_flags & fuse.READ_LOCKOWNER  # Any other fills the page cache.
+            has_slot = is_direct and self._add_read_slot(inode, handle, offset, size)
+        else:
+            position = None if open_flags & os.O_APPEND and not is_private(inode) else offset
+            is_direct = not transfer_flags & fuse.WRITE_CACHE
+            has_slot = is_direct and self._add_write_slot(inode, handle, position, size)
+        return bool(has_slot and self._serve_request(self._table))
+
+    def _add_write_slot(self, inode: int, handle: int, offset: int | None, size: int) -> bool:
+        found = self._files.find_writable_range(inode, handle, offset, size)
+        if found is None or (key := (inode, found.pattern)) in self._write_slots:
+            return False
+        if not self._write_slots:
+            self._table.remaining_bytes = self._files.get_shared_capacity()
+        slot, pattern = self._create_slot(inode, found.file_size, False), found.pattern
+        self._set_range(
+            slot, pattern.start, pattern.end, 0, pattern.stride, pattern.row_bytes, found.byte_count
+        )
+        self._write_slots[key] = slot, found.apply_writes
+        return True
+
+    def _add_read_slot(self, inode: int, handle: int, offset: int, size: int) -> bool:
+        if self._table.is_stale:
+            return False
+        slot, last = self._read_slots.get(handle, (None, None))
+        is_near = last and 0 <= offset - last.offset <= len(last.data) + _MAX_SKIPPED_BYTES
+        readahead_bytes = min(READAHEAD_BYTES, 16 * len(last.data)) if last and is_near else 0
+        found = self._files.find_readable_range(inode, handle, offset, size, readahead_bytes)
+        if found is None:
+            return False
+        slot = slot or self._create_slot(inode, found.file_size, True)
+        address = ctypes.c_void_p.from_buffer(ctypes.c_char_p(found.data)).value
+        self._set_range(slot, found.offset, found.offset + len(found.data), address, 0, 0, 0)
+        self._read_slots[handle] = slot, found
+        return True
+
+    def _create_slot(self, inode: int, file_size: int | None, is_readable: bool) -> kernel.Slot:
+        file_size = kernel.UNKNOWN_SIZE if file_size is None else file_size
+        return kernel.Slot(self._add_slot(self._table, inode, file_size, is_readable))
+
+
+def _get_address(buffer: bytearray | memoryview) -> int:
+    return ctypes.addressof(ctypes.c_char.from_buffer(buffer))

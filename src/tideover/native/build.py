@@ -42,6 +42,10 @@ _LIST_PATTERNS = ("transport/engine/packing.py", "mpi/data_plane/ranges.py")
 RANGES = Library(
     "ranges", (*_LIST_PATTERNS, "filesystem/range_kernels.py", "filesystem/records.py")
 )
+FILE_TRANSFERS = Library(
+    "file_transfers",
+    ("filesystem/transfer_kernel.py", "filesystem/kernel_protocol.py", "filesystem/records.py"),
+)
 _PAGING_PATTERNS = ("paging/kernel/*.py", "paging/lowering.py", "paging/slots.py")
 _X86_VARIANTS = (
     Library("paging_avx512", _PAGING_PATTERNS, ("avx512f",)),
@@ -49,7 +53,9 @@ _X86_VARIANTS = (
 )
 # The fastest is the first.
 PAGING_VARIANTS = (*(() if IS_AARCH64 else _X86_VARIANTS), Library("paging", _PAGING_PATTERNS))
-LIBRARIES = {library.name: library for library in (DATA_PLANE, RANGES, *PAGING_VARIANTS)}
+LIBRARIES = {
+    library.name: library for library in (DATA_PLANE, FILE_TRANSFERS, RANGES, *PAGING_VARIANTS)
+}
 
 
 @functools.cache
@@ -62,6 +68,7 @@ def list_supported_paging_variants() -> list[Library]:
 def build_libraries() -> None:
     """Compile the libraries that this processor uses."""
     build_library(DATA_PLANE)
+    build_library(FILE_TRANSFERS)
     build_library(RANGES)
     build_library(list_supported_paging_variants()[0])
 

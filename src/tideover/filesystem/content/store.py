@@ -4,6 +4,7 @@ A write changes a *dirty* copy of its block, in memory. *Sealing* turns that blo
 a chunk and updates the block table, so no byte is hashed or uploaded twice.
 """
 
+import array
 from collections import OrderedDict, defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
@@ -157,12 +158,33 @@ class ContentStore:
             if self._get_block((inode, index)) is block:
                 self._write_block((inode, index), 0, memoryview(whole))
 
-    def get_write_capacity(self, inode: int, offset: int) -> int:
-        """Return the bytes that one `write` takes without a wait, within the shared capacity."""
-        index, start = divmod(offset, BLOCK_BYTES)
-        if inode in self._unread_bases or len(self._get_block((inode, index))) > MAX_EXTENT_COUNT:
-            return 0
-        return BLOCK_BYTES - start
+    def can_write_ranges(self, inode: int, offset: int) -> bool:
+        """Return False if a `write` at `offset` has other work, which may wait."""
+        if inode in self._unread_bases or len(self._dirty_blocks) > MAX_DIRTY_BLOCK_COUNT:
+            return False
+        return len(self._get_block((inode, offset // BLOCK_BYTES))) <= MAX_EXTENT_COUNT
+
+    def write_ranges(self, inode: int, ranges: "array.array[int]", data: bytearray) -> None:
+        """Write at alternating offsets and sizes, without a wait. The caller bounds the bytes."""
+        view, position = memoryview(data), 0
+        # The file's offsets that the last dirty buffer holds, and the offset of its first byte.
+        buffer, buffer_start, buffer_end, origin = bytearray(), 0, 0, 0
+        for offset, size in zip(ranges[::2], ranges[1::2], strict=True):
+            if buffer_start <= offset <= buffer_end - size:
+                buffer[offset - origin : offset - origin + size] = view[position : position + size]
+                position += size
+                continue
+            for index, start, end in split_range(offset, size):
+                key, block_offset = (inode, index), index * BLOCK_BYTES
+                if len(block := self._get_block(key)) > MAX_EXTENT_COUNT and (
+                    whole := self.read_local(inode, block_offset, block[-1].end)
+                ):
+                    self._write_block(key, 0, memoryview(whole))
+                extent = self._write_block(key, start, view[position : position + end - start])
+                position += end - start
+            assert isinstance(extent.source, bytearray)
+            buffer, buffer_start = extent.source, block_offset + extent.start
+            buffer_end, origin = block_offset + extent.end, buffer_start - extent.offset
 
     def get_shared_capacity(self) -> int:
         """Return the bytes that writes to different files take without a wait for the store."""
@@ -237,7 +259,7 @@ class ContentStore:
             self._block_indices[key[0]].add(key[1])
         return self._dirty_blocks[key]
 
-    def _write_block(self, key: BlockKey, start: int, data: memoryview) -> None:
+    def _write_block(self, key: BlockKey, start: int, data: memoryview) -> Extent:
         dirty, end = self._open_dirty_block(key), start + len(data)
         first, last = find_overlap(dirty.extents, start - 1, start)
         previous = dirty.extents[first] if first < last else None
@@ -257,6 +279,7 @@ class ContentStore:
         new_bytes = min(new_bytes, BLOCK_BYTES - dirty.allocated_bytes)
         dirty.allocated_bytes += new_bytes
         self._dirty_bytes += new_bytes
+        return extent
 
     def _seal_oldest_blocks(self) -> None:
         """Create at most one chunk."""
