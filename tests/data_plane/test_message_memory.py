@@ -72,7 +72,6 @@ def parked_service(tmp_path):
         yield job.services[0]
 
 
-@pytest.mark.xfail(strict=True, reason="LIMIT-112: a fast sender fills its receiver's memory")
 def test_receiver_does_not_buffer_all_that_a_sender_has_started(tmp_path):
     outputs = run_ranks([compile_source(tmp_path, UNRECEIVED_MESSAGES), 400, MIB], 2, 1)
     growth_mebibytes = int(outputs[0])

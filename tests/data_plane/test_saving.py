@@ -74,6 +74,11 @@ def test_half_sent_message_continues_at_its_offset(tmp_path, group_size, is_post
         import os, random, time
         from mpi4py import MPI
         world, expected = MPI.COMM_WORLD, random.Random(1).randbytes(64 << 20)
+        if world.rank == 0:
+            world.Send(expected, 1, 2)  # The barrier forces the window to grow to this size.
+        world.Barrier()
+        if world.rank == 1:
+            world.Recv(bytearray(len(expected)), 0, 2)
         world.Barrier()
         if world.rank == 0:
             world.send("first", 1, tag=1)

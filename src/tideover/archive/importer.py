@@ -288,7 +288,7 @@ def _has_unfinished_message(rank: SavedRank) -> bool:
     engines = [process.engine for process in rank.processes if process.engine]
     requests = (item for engine in engines for item in engine.requests if item.is_active)
     return (
-        any(rank.backlogs.values())
+        (any(rank.backlogs.values()) and not rank.has_only_flow_messages)
         or any(engine.messages for engine in engines)
         or any(
             item.send or item.collective or (item.receive and item.receive.is_complete)

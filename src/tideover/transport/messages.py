@@ -14,6 +14,9 @@ TAG_UPPER_BOUND = 2**31 - 1
 # A communicator's even context carries its point-to-point messages. The next odd one carries its
 # collectives, tagged by sequence number. Context 0 has the acknowledgements of synchronous sends.
 ACKNOWLEDGEMENT_CONTEXT = 0
+# The negative contexts are those of `engine.flow_control`. Checkpoints hold these numbers.
+CREDIT_CONTEXT, ANNOUNCEMENT_CONTEXT, CLEARANCE_CONTEXT, PAYLOAD_CONTEXT = -1, -2, -3, -4
+PROBE_CONTEXT, UNCERTAIN_PROBE_CONTEXT = -5, -6
 
 # Call, element type, operation, root or peer, size in bytes. A negative field does not apply.
 SIGNATURE = struct.Struct("<Bbbxiq")

@@ -74,6 +74,7 @@ from tideover.mpi.data_plane.requests import (
     is_complete,
 )
 from tideover.mpi.data_plane.shortcuts import answer_call
+from tideover.mpi.data_plane.stalls import serve_stalls
 from tideover.mpi.data_plane.state import Plane, Request, Route, Waiter
 from tideover.mpi.data_plane.transfers import (
     run_get_count,
@@ -165,7 +166,7 @@ def _continue_shadowed_call(plane: Plane, call: Call, route: Route) -> int:
                 end_wait(wait)
                 call.stage = RETURN_STAGE
                 return ENTER_AGAIN
-            advance_wait(plane, call, wait)
+            advance_wait(plane, call, route, wait)
         end_wait(wait)
         consume_mark(plane.replay)
     return action
@@ -312,6 +313,7 @@ def _set_step(plane: Plane, word: int) -> bool:
 def _wait_for_call(plane: Plane, call: Call, route: Route, is_resumed: bool) -> int:
     if route.is_immediate:  # A test.
         has_moved = poll_briefly(plane, True)
+        has_moved |= serve_stalls(plane, call, route)
         if plane.callback_count:
             begin_callback(plane, call)
             return RUN_CALLBACK
@@ -344,8 +346,8 @@ def _wait_for_call(plane: Plane, call: Call, route: Route, is_resumed: bool) -> 
             has_waited = True
             notify_sleepers(plane)
         if plane.replay and call.request and call.stage == WAIT_STAGE:
-            skip_mark(plane.replay, get_request(plane, call.request))
-        advance_wait(plane, call, wait)
+            skip_mark(plane.engine, plane.replay, get_request(plane, call.request))
+        advance_wait(plane, call, route, wait)
         plane.error, plane.error_communicator = 0, 0  # Another thread's.
     end_wait(wait)
     if action != ENTER_AGAIN and (has_waited or is_resumed):

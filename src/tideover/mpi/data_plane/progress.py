@@ -26,7 +26,8 @@ from tideover.mpi.data_plane.control import (
 from tideover.mpi.data_plane.reductions import combine_blocks
 from tideover.mpi.data_plane.replay import replay_records
 from tideover.mpi.data_plane.requests import finish_orphans_lazily, release_acknowledgements
-from tideover.mpi.data_plane.state import Plane, Waiter
+from tideover.mpi.data_plane.stalls import TICK_MILLISECONDS, serve_stalls
+from tideover.mpi.data_plane.state import Plane, Route, Waiter
 from tideover.mpi.data_plane.window_targets import serve_windows
 from tideover.native import heap, libc
 from tideover.native.functions import allocate_on_stack, external, native
@@ -168,10 +169,14 @@ def _interrupt_sleeper(plane: Plane) -> None:
 
 
 @native
-def advance_wait(plane: Plane, call: Call, wait: Wait) -> None:
+def advance_wait(plane: Plane, call: Call, route: Route, wait: Wait) -> None:
     """Return once something may have changed, or the rank is parked."""
     engine, policy = plane.engine, plane.engine.policy
-    while not poll_once(plane, wait.is_draining) and not plane.client.is_parked:
+    while True:
+        has_moved = serve_stalls(plane, call, route)
+        has_moved |= poll_links(engine, wait.is_draining)
+        if _finish_poll(plane, has_moved) or plane.client.is_parked:
+            break
         now = libc.get_nanoseconds()
         if not wait.idle_start_time:
             wait.idle_start_time = now
@@ -195,12 +200,12 @@ def advance_wait(plane: Plane, call: Call, wait: Wait) -> None:
             plane.waiter_count -= 1
             return
         else:
-            is_reported = wait.is_expected or plane.is_blocked
+            is_reported = wait.is_expected or plane.is_blocked or engine.is_extending
             if idle_time >= engine.blocked_time and not is_reported:
                 plane.is_blocked = is_reported = True
                 ask_supervisor(plane, BLOCKED_REQUEST, call)
             milliseconds = -1 if is_reported else (engine.blocked_time - idle_time) // 1_000_000 + 1
-            if _sleep(plane, milliseconds):
+            if _sleep(plane, TICK_MILLISECONDS if engine.waiting_count else milliseconds):
                 wait.idle_start_time = 0
             return
     wait.idle_start_time = 0
@@ -212,7 +217,7 @@ def _sleep(plane: Plane, milliseconds: int) -> bool:
     engine = plane.engine
     has_moved = prepare_sleep(engine)
     has_event = engine.events != 0 or plane.handled_wake_count != plane.wake_count
-    if not (has_moved or has_event or plane.client.is_parked):
+    if not (has_moved or has_event or engine.probes.first or plane.client.is_parked):
         entries = Int32Array(allocate_on_stack(_POLL_ENTRIES_SIZE))
         entries[0], entries[2] = engine.epoll_descriptor, plane.interrupt
         entries[1] = entries[3] = POLLIN

@@ -25,7 +25,7 @@ from tideover.transport.engine.receive_log import (
     WORD_SIZE,
 )
 from tideover.transport.engine.sockets import parse_stream
-from tideover.transport.engine.state import HEADER_SIZE
+from tideover.transport.engine.state import HEADER_SIZE, Engine
 
 # The buffer starts with room for a partial header or word.
 BUFFER_SIZE = 1 << 17
@@ -76,11 +76,11 @@ def replay_records(plane: Plane) -> bool:
 
 
 @native
-def skip_mark(replay: Replay, request: Request) -> None:
+def skip_mark(engine: Engine, replay: Replay, request: Request) -> None:
     """Read past the next mark if the rest of the message that `request` has matched follows it."""
     receive = request.receive
-    is_partial = receive != 0 and not receive.is_complete and receive.link != 0
-    if replay.mark_time and is_partial and not receive.link.ring:
+    is_partial = receive != 0 and not receive.is_complete and (receive.link | receive.partner) != 0
+    if replay.mark_time and is_partial and not engine.peers[receive.peer_rank].send_link.ring:
         replay.mark_time = 0
         replay.skipped_count += 1
 

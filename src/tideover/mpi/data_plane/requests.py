@@ -29,7 +29,7 @@ from tideover.transport.engine.schedules import (
     run_collective,
 )
 from tideover.transport.engine.state import Engine, Operation
-from tideover.transport.messages import ACKNOWLEDGEMENT_CONTEXT, ANY_SOURCE, ANY_TAG, PROC_NULL
+from tideover.transport.messages import ANY_SOURCE, ANY_TAG, PROC_NULL
 
 _REQUEST_SIZE = get_size(Request)
 _ORPHANS_PER_CALL = 8
@@ -226,7 +226,7 @@ def release_acknowledgements(engine: Engine) -> None:
     """Empty `Engine.finished_sends`. A request releases each of its other sends."""
     while engine.finished_sends.first:
         send = pop_operation(engine.finished_sends)
-        if send.header.context == ACKNOWLEDGEMENT_CONTEXT:
+        if send.is_detached:
             release_operation(engine, send)
 
 

@@ -46,7 +46,7 @@ from tideover.native.functions import allocate_on_stack, native
 from tideover.native.structures import Int32Array, Int64Array
 from tideover.protocol.steps import CALL_COUNT_INDEX
 from tideover.transport.engine.matching import find_message
-from tideover.transport.engine.messaging import flush_sends, start_receive, start_send
+from tideover.transport.engine.messaging import flush_sends, start_limited_send, start_receive
 from tideover.transport.engine.state import ANY_SIZE, HEADER_SIZE, Collective, Header, Operation
 from tideover.transport.messages import (
     ACKNOWLEDGEMENT_CONTEXT,
@@ -104,7 +104,7 @@ def begin_send(
     if request.mode == SYNCHRONOUS_SEND:
         header.call, number = _SYNCHRONOUS_CALL, request.send_number
         request.receive = _post_receive(plane, ACKNOWLEDGEMENT_CONTEXT, destination, number, 0, 0)
-    request.send = start_send(plane.engine, destination, header, address, 0)
+    request.send = start_limited_send(plane.engine, destination, header, address, 0)
     flush_sends(plane.engine, destination)
 
 

@@ -16,7 +16,7 @@ from tideover.mpi.data_plane.requests import (
     get_world_rank,
 )
 from tideover.mpi.data_plane.state import Datatype, Plane, Request
-from tideover.mpi.data_plane.transfers import begin_send, fill_header
+from tideover.mpi.data_plane.transfers import fill_header
 from tideover.mpi.data_plane.window_state import (
     MESSAGE_SIZE,
     Message,
@@ -26,10 +26,11 @@ from tideover.mpi.data_plane.window_state import (
 from tideover.native.functions import allocate_on_stack, clear_bytes, copy_bytes, native
 from tideover.native.heap import allocate, free
 from tideover.native.structures import Int64Array, get_size
+from tideover.transport.engine.flow_control import MESSAGE_COST
 from tideover.transport.engine.matching import WINDOW_CONTEXT
 from tideover.transport.engine.messaging import flush_sends, start_send
 from tideover.transport.engine.reductions import UInt8Array
-from tideover.transport.engine.state import HEADER_SIZE, Operation
+from tideover.transport.engine.state import HEADER_SIZE, Header, Operation
 
 _DATATYPE_SIZE = get_size(Datatype)
 
@@ -49,7 +50,14 @@ def send_message(plane: Plane, request: Request, message: Message, rank: int) ->
     """Send what `create_message` has returned, and abandon `request`."""
     destination, size = get_world_rank(request.communicator, rank), request.stagings.count
     header = fill_header(allocate_on_stack(HEADER_SIZE), WINDOW_CONTEXT, 0, size)
-    request.send = start_send(plane.engine, destination, header, message, 0)
+    _send_at_once(plane, request, destination, header, message)
+
+
+@native
+def _send_at_once(
+    plane: Plane, request: Request, destination: int, header: Header, address: int
+) -> None:
+    request.send = start_send(plane.engine, destination, header, address, 0)
     flush_sends(plane.engine, destination)
     abandon_request(plane, request)
 
@@ -91,8 +99,11 @@ def _access_memory(plane: Plane, window: Window, message: Message) -> None:
         reply = create_request(plane, window.communicator)
         packed = stage_buffer(reply, 0, size, window.byte_type, COPIES)
         copy_items(datatype, address, packed, size, True)
-        begin_send(plane, reply, packed, size, message.origin, message.reply_tag)
-        abandon_request(plane, reply)
+        # Its receive is posted, and a flush's confirmation must not overtake it.
+        origin, context = get_world_rank(window.communicator, message.origin), message.context
+        header = fill_header(allocate_on_stack(HEADER_SIZE), context, message.reply_tag, size)
+        plane.engine.peers[origin].flow.sent_size += MESSAGE_COST + size
+        _send_at_once(plane, reply, origin, header, packed)
     if message.kind == states.COMPARISON_MESSAGE:  # The value to compare follows the new one.
         for index in range(size):
             if UInt8Array(address)[index] != UInt8Array(data + size)[index]:

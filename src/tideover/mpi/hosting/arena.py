@@ -19,6 +19,7 @@ from tideover.support.alignment import round_up
 from tideover.support.libc import PAGE_SIZE, Call, call_kernel, create_memory_file
 from tideover.support.procfs import read_cpu_flags
 from tideover.transport.engine import rings, sockets, state
+from tideover.transport.engine.flow_control import compute_window
 from tideover.transport.shared_memory import ChannelLayout
 
 Created = TypeVar("Created", bound=Structure)
@@ -111,7 +112,7 @@ class Arena:
         plane.rank_count = settings.rank_count
         plane.uses_tree_order = settings.reduction_order == "pairwise"
         plane.is_oversubscribed = settings.local_rank_count > len(os.sched_getaffinity(0))
-        engine.rank = rank
+        engine.rank, engine.initial_window = rank, compute_window(settings.rank_count)
         engine.peers = state.Peers(heap.allocate_zeros(8 * settings.rank_count))
         calls_size = state.HEADER_SIZE * state.RECENT_CALL_COUNT
         engine.recent_calls = state.Headers(heap.allocate(calls_size))

@@ -99,6 +99,18 @@ class Backlogs:
         return backlogs
 
 
+def has_only_flow_messages(engine: Engine | None, backlogs: dict[int, bytes]) -> bool:
+    """Return whether `backlogs` has only credits and the like, and no part of a message."""
+    for peer_rank, data in backlogs.items():
+        peer = engine.peers[peer_rank] if engine else None
+        if len(data) % HEADER_SIZE or (peer and peer.send_link and peer.send_link.incoming):
+            return False
+        headers = (_parse_header(data, offset) for offset in range(0, len(data), HEADER_SIZE))
+        if any(header.context >= 0 or header.size for header in headers):
+            return False
+    return True
+
+
 def _read_backlog(link: Link) -> bytes:
     """Return the bytes that have left `link`, and that the matcher has not seen."""
     if link and link.backlog:

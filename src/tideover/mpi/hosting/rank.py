@@ -12,7 +12,7 @@ from tideover.mpi import calls
 from tideover.mpi.data_plane import client, constants
 from tideover.mpi.hosting import messages
 from tideover.mpi.hosting.arena import CHANNELS_ADDRESS, WORDS_ADDRESS, Arena
-from tideover.mpi.hosting.backlogs import Backlogs
+from tideover.mpi.hosting.backlogs import Backlogs, has_only_flow_messages
 from tideover.mpi.hosting.process import Process
 from tideover.mpi.hosting.saved_format import SavedProcess, SavedRank
 from tideover.mpi.hosting.saving import restore_engine, save_engine
@@ -272,7 +272,11 @@ class Rank:
         backlogs = self.backlogs.save(self.engine, layout, channel_memory, ranks, self.rank)
         has_exited = self.is_initialized and not any(item.engine for item in processes)
         return SavedRank(
-            *flags, self.control_plane.save(), processes, {} if has_exited else backlogs
+            *flags,
+            self.control_plane.save(),
+            processes,
+            {} if has_exited else backlogs,
+            has_only_flow_messages(self.engine, backlogs),
         )
 
     def restore(self, saved: SavedRank) -> None:

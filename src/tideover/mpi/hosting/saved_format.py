@@ -32,6 +32,7 @@ class SavedMessage(Struct):
         is_arriving: The next bytes from `peer_rank` continue its payload.
         payload: What has arrived in the engine's memory instead of at `address`.
         instruction_index: The step of its collective's plan.
+        position: That of a held or a deferred send, or the number of an announced payload, or 0.
     """
 
     peer_rank: int
@@ -48,6 +49,7 @@ class SavedMessage(Struct):
     offset: int
     is_arriving: bool
     instruction_index: int | None = None
+    position: int = 0
 
 
 class SavedStaging(Struct):
@@ -134,6 +136,8 @@ class SavedEngine(Struct):
     messages: list[SavedMessage]
     acknowledgements: list[SavedMessage]
     windows: list[bytes]  # Each has a `data_plane.window_state.WindowState` and its targets.
+    flows: dict[int, dict[str, int]] = {}  # By peer, those fields of its `Flow` that are not 0.
+    probe_serial: int = 0
 
 
 class SavedProcess(Struct):
@@ -154,6 +158,7 @@ class SavedRank(Struct):
     tables: bytes
     processes: list[SavedProcess]
     backlogs: dict[int, bytes]
+    has_only_flow_messages: bool = False  # In `backlogs`.
 
 
 class _Version(Struct):

@@ -23,10 +23,15 @@ from tideover.mpi.hosting.saved_format import (
 )
 from tideover.mpi.hosting.windows import save_window
 from tideover.native import heap
-from tideover.native.structures import get_size
+from tideover.native.structures import get_fields, get_size
 from tideover.support.address_space import RUNTIME_ADDRESSES
 from tideover.transport.diagnosis import iterate_operations
 from tideover.transport.engine import state
+from tideover.transport.engine.flow_control import (
+    add_announcement,
+    add_waiting_send,
+    is_waiting_send,
+)
 from tideover.transport.engine.matching import queue_receive
 from tideover.transport.engine.messaging import get_send_link
 from tideover.transport.engine.operations import (
@@ -37,7 +42,6 @@ from tideover.transport.engine.operations import (
 )
 from tideover.transport.engine.schedules import create_collective, set_block
 from tideover.transport.engine.state import Collective, Engine, Header, Operation, Peer, Queue
-from tideover.transport.messages import ACKNOWLEDGEMENT_CONTEXT
 
 # The fields that have equal names and meanings in the engine and in the stored form.
 _REQUEST_FIELDS = (
@@ -46,6 +50,7 @@ _REQUEST_FIELDS = (
 )
 _COLLECTIVE_FIELDS = ("instruction_index", "size", "item_size", "segment_offset", "reduction")
 _HEADER_FIELDS = ("context", "tag", "size", "call", "call_size")
+_FLOW_FIELDS = tuple(get_fields(state.Flow))
 _INSTRUCTION_SIZE = get_size(state.Instruction)
 
 
@@ -107,9 +112,7 @@ class _Writer:
         ]
         datatypes = [cache.datatypes[datatype] for datatype in self._datatype_indices]
         acknowledgements = [
-            _save_message(send)
-            for send in self._queued_sends[0]
-            if send.header.context == ACKNOWLEDGEMENT_CONTEXT
+            _save_message(send) for send in self._queued_sends[0] if send.is_detached
         ]
         windows = list(map(save_window, cache.windows.values()))
         return SavedEngine(
@@ -120,6 +123,12 @@ class _Writer:
             messages,
             acknowledgements,
             windows,
+            {
+                peer.rank: _save_flow(peer.flow)
+                for peer in iterate_peers(plane.engine)
+                if _has_traffic(peer.flow)
+            },
+            plane.engine.probe_serial,
         )
 
     def _add_datatype(self, datatype: Datatype) -> int:
@@ -182,6 +191,14 @@ class _Writer:
         )
 
 
+def _has_traffic(flow: state.Flow) -> bool:
+    return bool(flow.sent_size or flow.consumed_size or flow.announced_size or flow.has_credit)
+
+
+def _save_flow(flow: state.Flow) -> dict[str, int]:
+    return {name: int(value) for name in _FLOW_FIELDS if (value := getattr(flow, name))}
+
+
 def _save_message(operation: Operation) -> SavedMessage:
     message = SavedMessage(
         **{name: getattr(operation.header, name) for name in _HEADER_FIELDS},
@@ -193,6 +210,7 @@ def _save_message(operation: Operation) -> SavedMessage:
         payload=read_allocation(operation.address) if operation.owns_memory else None,
         offset=operation.offset,
         is_arriving=bool(operation.link),
+        position=(operation.partner or operation).position,
     )
     if operation.parent and operation.kind == state.RECEIVE:
         offset = operation.instruction - operation.parent.plan.instructions
@@ -213,10 +231,17 @@ class _Reader:
         self._regions: list[tuple[int, int, int]] = []  # The old start and end, and the new start.
         self._posted_receives: list[Operation] = []
         self._queued_sends: list[Operation] = []
+        self._announcements: list[tuple[int, Operation]] = []
 
     def restore_engine(self) -> None:
         plane, engine, saved = self._plane, self._engine, self._saved
         plane.synchronous_count = saved.synchronous_count
+        engine.probe_serial = saved.probe_serial
+        for peer_rank, fields in saved.flows.items():
+            flow = get_peer(engine, peer_rank).flow
+            for name, value in fields.items():
+                setattr(flow, name, value)
+            engine.sender_count += flow.has_credit
         for data in saved.windows:
             self._cache.add_window(data)
         count = max((item.handle - FIRST_REQUEST + 1 for item in saved.requests), default=0)
@@ -233,12 +258,18 @@ class _Reader:
             append_operation(get_peer(engine, message.peer_rank).unexpected, operation)
         engine.unexpected_count = len(saved.messages)
         for message in saved.acknowledgements:
-            self._restore_message(state.SEND, message)
+            self._restore_message(state.SEND, message).is_detached = True
+        for number, destination in sorted(self._announcements):
+            add_announcement(engine, get_peer(engine, destination.peer_rank), destination, number)
         for send in sorted(self._queued_sends, key=lambda item: item.order):
             peer = get_peer(engine, send.peer_rank)
-            append_operation(get_send_link(engine, peer).sends, send)
-            activate_peer(engine, peer)
-            engine.events |= state.CONNECTION_EVENT
+            link = get_send_link(engine, peer)
+            if is_waiting_send(send):
+                add_waiting_send(engine, peer, send)
+            else:
+                append_operation(link.sends, send)
+                activate_peer(engine, peer)
+                engine.events |= state.CONNECTION_EVENT
 
     def _restore_communicator(self, saved: SavedCommunicator) -> Communicator:
         if saved.descriptor is not None:
@@ -304,11 +335,15 @@ class _Reader:
             operation.address, operation.owns_memory = self._restore_region(saved.payload), True
         operation.offset = saved.offset
         if kind == state.SEND:
+            operation.position = saved.position
             self._queued_sends.append(operation)
-        elif saved.is_arriving:
+        elif saved.is_arriving or saved.position:
             peer = get_peer(engine, saved.peer_rank)
-            operation.link = get_send_link(engine, peer)
-            operation.link.incoming = operation
+            link = get_send_link(engine, peer)
+            if saved.is_arriving:
+                operation.link, link.incoming = link, operation
+            else:
+                self._announcements.append((saved.position, operation))
             peer.receive_count += kind == state.RECEIVE
             activate_peer(engine, peer)
         elif not saved.is_complete:

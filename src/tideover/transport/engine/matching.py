@@ -1,11 +1,20 @@
 """Matches messages with receives in MPI's order."""
 
-from tideover.native.functions import copy_bytes, native
+from tideover.native.functions import allocate_on_stack, copy_bytes, native
 from tideover.native.heap import allocate
+from tideover.transport.engine.flow_control import (
+    add_announcement,
+    count_match,
+    find_numbered_operation,
+    handle_clearance,
+    handle_credit,
+    queue_flow_message,
+)
 from tideover.transport.engine.operations import (
     activate_peer,
     append_operation,
     complete_operation,
+    copy_header,
     create_operation,
     get_peer,
     release_operation,
@@ -14,6 +23,8 @@ from tideover.transport.engine.operations import (
 )
 from tideover.transport.engine.state import (
     ANY_SIZE,
+    FLOW_MESSAGE,
+    HEADER_SIZE,
     MISMATCH_ERROR,
     RECEIVE,
     SEND,
@@ -26,7 +37,15 @@ from tideover.transport.engine.state import (
     Peer,
     Queue,
 )
-from tideover.transport.messages import ACKNOWLEDGEMENT_CONTEXT, ANY_SOURCE, ANY_TAG
+from tideover.transport.messages import (
+    ACKNOWLEDGEMENT_CONTEXT,
+    ANNOUNCEMENT_CONTEXT,
+    ANY_SOURCE,
+    ANY_TAG,
+    CLEARANCE_CONTEXT,
+    CREDIT_CONTEXT,
+    PAYLOAD_CONTEXT,
+)
 
 WINDOW_CONTEXT = 6  # That of one-sided calls. No receive matches its messages.
 _ELEMENT_TYPE_MASK = 0xFF00  # In `Header.call`; see `schedules.pack_call`.
@@ -108,15 +127,48 @@ def cancel_receive(engine: Engine, receive: Operation) -> bool:
 
 @native
 def begin_message(engine: Engine, link: Link, header: Header) -> None:
-    """Set `link.incoming` to the destination of the payload that follows `header`."""
+    """Set `link.incoming` to the destination of the payload that follows `header`, if any does."""
     peer = link.peer
+    if header.context < 0:
+        _begin_flow_message(engine, link, header)
+    elif peer.flow.announced_size:
+        envelope, number = Header(allocate_on_stack(HEADER_SIZE)), peer.flow.announced_number
+        copy_header(envelope, header)
+        envelope.size, peer.flow.announced_size = peer.flow.announced_size, 0
+        add_announcement(engine, peer, _match_message(engine, peer, envelope, number), number)
+    else:
+        _begin_payload(link, _match_message(engine, peer, header, 0))
+
+
+@native
+def _begin_flow_message(engine: Engine, link: Link, header: Header) -> None:
+    peer = link.peer
+    if header.context == CREDIT_CONTEXT:
+        handle_credit(engine, peer, header)
+    elif header.context == ANNOUNCEMENT_CONTEXT:
+        peer.flow.announced_number, peer.flow.announced_size = header.call, header.call_size
+    elif header.context == CLEARANCE_CONTEXT:
+        handle_clearance(engine, peer, header)
+    elif header.context == PAYLOAD_CONTEXT:
+        announcement = find_numbered_operation(peer.announcements.first, header.call)
+        remove_operation(peer.announcements, announcement)
+        announcement.partner.partner = Operation(0)
+        _begin_payload(link, announcement.partner)
+        release_operation(engine, announcement)
+    else:
+        append_operation(engine.probes, create_operation(engine, FLOW_MESSAGE, peer.rank, header))
+
+
+@native
+def _match_message(engine: Engine, peer: Peer, header: Header, number: int) -> Operation:
+    """Return the receive, or an unexpected message. `number` is that of an announcement, or 0."""
     receive = _find_receive(peer.posted, header)
     wildcard = _find_receive(engine.wildcard_receives, header)
     if wildcard and (not receive or wildcard.order < receive.order):
         receive = wildcard
     if receive:
         cancel_receive(engine, receive)
-    if receive and _accept_message(engine, receive, peer, header):
+    if receive and _accept_message(engine, receive, peer, header, number):
         peer.receive_count += 1
         activate_peer(engine, peer)
     else:
@@ -124,8 +176,13 @@ def begin_message(engine: Engine, link: Link, header: Header) -> None:
         receive.capacity = ANY_SIZE
         append_operation(peer.unexpected, receive)
         engine.unexpected_count += 1
+    return receive
+
+
+@native
+def _begin_payload(link: Link, receive: Operation) -> None:
     if receive.capacity == ANY_SIZE:
-        receive.address, receive.owns_memory = allocate(header.size), True
+        receive.address, receive.owns_memory = allocate(receive.header.size), True
     receive.link = link
     link.incoming = receive
 
@@ -187,7 +244,9 @@ def _is_expected_message(message: Header, expected: Header, capacity: int) -> bo
 
 
 @native
-def _accept_message(engine: Engine, receive: Operation, peer: Peer, message: Header) -> bool:
+def _accept_message(
+    engine: Engine, receive: Operation, peer: Peer, message: Header, number: int
+) -> bool:
     """Return False after an error, which leaves `receive` incomplete for ever."""
     expected, capacity = receive.header, receive.capacity
     if expected.call and not _is_expected_message(message, expected, capacity):
@@ -204,26 +263,34 @@ def _accept_message(engine: Engine, receive: Operation, peer: Peer, message: Hea
         header.context, header.tag, header.size = ACKNOWLEDGEMENT_CONTEXT, message.call_size, 0
         append_operation(engine.acknowledgements, acknowledgement)
     receive.peer_rank, expected.tag, expected.size = peer.rank, message.tag, message.size
+    if number:
+        queue_flow_message(engine, peer.rank, CLEARANCE_CONTEXT, number, 0)
+    if message.context != ACKNOWLEDGEMENT_CONTEXT:
+        count_match(engine, peer, message.size)
     return True
 
 
 @native
 def _consume_message(engine: Engine, message: Operation, receive: Operation) -> None:
-    peer = engine.peers[message.peer_rank]
-    if not _accept_message(engine, receive, peer, message.header):
+    peer, announcement = engine.peers[message.peer_rank], message.partner
+    number = announcement.position if announcement else 0
+    if not _accept_message(engine, receive, peer, message.header, number):
         return
     remove_operation(peer.unexpected, message)
     engine.unexpected_count -= 1
     receive.offset = message.offset
-    if receive.capacity == ANY_SIZE:
+    if announcement:
+        receive.partner, announcement.partner = announcement, receive
+    elif receive.capacity == ANY_SIZE:
         receive.address, receive.owns_memory, message.owns_memory = message.address, True, False
     else:
         copy_bytes(receive.address, message.address, message.offset)
     if message.is_complete:
         complete_operation(engine, receive)
-    elif message.link:  # The rest of the payload goes directly to the posted buffer.
+    elif message.link or announcement:  # The rest goes directly to the posted buffer.
         receive.link = message.link
-        receive.link.incoming = receive
+        if message.link:
+            message.link.incoming = receive
         peer.receive_count += 1
         activate_peer(engine, peer)
     release_operation(engine, message)

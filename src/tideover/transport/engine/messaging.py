@@ -3,6 +3,14 @@
 from tideover.native.functions import native
 from tideover.native.heap import allocate_zeros, free, get_allocation_size
 from tideover.native.structures import Int32Array, Int64Array, get_size
+from tideover.transport.engine.flow_control import (
+    MAX_SMALL_SIZE,
+    MESSAGE_COST,
+    add_waiting_send,
+    fits_window,
+    get_small_limit,
+    queue_flow_message,
+)
 from tideover.transport.engine.matching import post_receive
 from tideover.transport.engine.operations import (
     activate_peer,
@@ -42,9 +50,11 @@ from tideover.transport.engine.state import (
     Peer,
     Ring,
 )
+from tideover.transport.messages import ANNOUNCEMENT_CONTEXT
 
 _LINK_SIZE = get_size(Link)
 _RING_SIZE = get_size(Ring)
+_MAX_CREDIT_READ_COUNT = 16
 
 
 @native
@@ -170,6 +180,53 @@ def start_send(
 
 
 @native
+def start_limited_send(
+    engine: Engine, destination: int, header: Header, address: int, multicast_id: int
+) -> Operation:
+    """Like `start_send`, within the window of `destination`."""
+    peer = get_peer(engine, destination)
+    flow, size = peer.flow, header.size
+    fits = fits_window(flow, size) or _read_credits(engine, peer, size)
+    if fits or size <= MAX_SMALL_SIZE:
+        flow.sent_size += MESSAGE_COST + size
+        send = start_send(engine, destination, header, address, multicast_id)
+        if fits:
+            return send
+        if send:  # `_continue_send` holds it.
+            send.position = flow.sent_size
+            return send
+        send = create_operation(engine, SEND, destination, header)
+        send.position, send.offset = flow.sent_size, HEADER_SIZE + size
+    else:
+        flow.sent_size += MESSAGE_COST
+        flow.deferred_count += 1
+        queue_flow_message(engine, destination, ANNOUNCEMENT_CONTEXT, flow.deferred_count, size)
+        envelope = create_operation(engine, SEND, destination, header)
+        envelope.header.size = 0
+        append_operation(engine.acknowledgements, envelope)
+        send_acknowledgements(engine)
+        send = create_operation(engine, SEND, destination, header)
+        send.position, send.address, send.multicast_id = flow.deferred_count, address, multicast_id
+    add_waiting_send(engine, peer, send)
+    return send
+
+
+@native
+def _read_credits(engine: Engine, peer: Peer, size: int) -> bool:
+    """Return whether a message of `size` then fits. A rank that only sends reads no link."""
+    link, count = peer.receive_link, 0
+    while link and count < _MAX_CREDIT_READ_COUNT and _read_link(engine, link):
+        count += 1
+    send_acknowledgements(engine)
+    return fits_window(peer.flow, size)
+
+
+@native
+def _read_link(engine: Engine, link: Link) -> bool:
+    return read_ring(engine, link) if link.ring else read_socket(engine, link)
+
+
+@native
 def flush_sends(engine: Engine, destination: int) -> None:
     """Write to the ring of `destination` until it is full."""
     link = engine.peers[destination].send_link
@@ -186,7 +243,12 @@ def _continue_send(engine: Engine, link: Link) -> bool:
     else:
         has_moved = continue_socket_send(engine, link, send)
     if send.is_complete:
-        complete_operation(engine, pop_operation(link.sends))
+        pop_operation(link.sends)
+        if send.position and send.position > get_small_limit(link.peer.flow):
+            send.offset = HEADER_SIZE + send.header.size
+            add_waiting_send(engine, link.peer, send)
+        else:
+            complete_operation(engine, send)
     return has_moved
 
 
@@ -209,7 +271,9 @@ def start_receive(
 def send_acknowledgements(engine: Engine) -> None:
     while engine.acknowledgements.first:
         item = pop_operation(engine.acknowledgements)
-        start_send(engine, item.peer_rank, item.header, 0, 0)
+        send = start_send(engine, item.peer_rank, item.header, 0, 0)
+        if send:
+            send.is_detached = True
         release_operation(engine, item)
         wake_peers(engine)
 
@@ -226,7 +290,7 @@ def poll_active_peers(engine: Engine) -> bool:
         if send_link and send_link.sends.first:
             has_moved |= _continue_send(engine, send_link)
         if peer.receive_count and link:
-            has_moved |= read_ring(engine, link) if link.ring else read_socket(engine, link)
+            has_moved |= _read_link(engine, link)
         if peer.receive_count or (send_link and send_link.sends.first):
             previous = peer
         elif previous:

@@ -6,6 +6,7 @@ from tideover.native.structures import get_size
 from tideover.transport.engine.state import (
     ERROR_EVENT,
     SEND,
+    UNLIMITED_WINDOW,
     UNUSED,
     Collective,
     Engine,
@@ -73,10 +74,10 @@ def create_operation(engine: Engine, kind: int, peer_rank: int, header: Header) 
         operation = _add_operation(engine)
     engine.serial += 1
     operation.kind, operation.peer_rank = kind, peer_rank
-    operation.is_complete = operation.owns_memory = False
-    operation.address = operation.offset = operation.multicast_id = 0
+    operation.is_complete = operation.owns_memory = operation.is_detached = False
+    operation.address = operation.offset = operation.multicast_id = operation.position = 0
     operation.order = engine.serial
-    operation.link = Link(0)
+    operation.link, operation.partner = Link(0), Operation(0)
     operation.parent = operation.collective = Collective(0)
     copy_header(operation.header, header)
     return operation
@@ -128,6 +129,8 @@ def get_peer(engine: Engine, rank: int) -> Peer:
         peer = engine.peers[rank] = Peer(allocate_permanently(_PEER_SIZE))
         peer.rank, peer.next = rank, engine.first_peer
         engine.first_peer = peer
+        window = UNLIMITED_WINDOW if rank == engine.rank else engine.initial_window
+        peer.flow.window = peer.flow.granted_window = window
     return peer
 
 

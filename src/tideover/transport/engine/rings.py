@@ -23,6 +23,7 @@ from tideover.native.structures import Inline, Structure
 from tideover.transport.engine.matching import begin_message, store_payload
 from tideover.transport.engine.operations import copy_header
 from tideover.transport.engine.state import HEADER_SIZE, Engine, Header, Link, Operation, Ring
+from tideover.transport.messages import PROBE_CONTEXT
 
 SLOT_SIZE = 128
 SLOT_COUNT = 256
@@ -173,17 +174,24 @@ def prefetch_slot(ring: Ring) -> None:
 
 @native
 def read_ring(engine: Engine, link: Link) -> bool:
-    """Pass one slot to the matcher. Return whether there was one."""
+    """Pass one slot to the matcher, after any probes. Return whether there was one."""
+    while has_unread_slot(link.ring):
+        if _read_slot(engine, link):
+            return True
+    return False
+
+
+@native
+def _read_slot(engine: Engine, link: Link) -> bool:
+    """Return False for a probe."""
     ring = link.ring
-    if not has_unread_slot(ring):
-        return False
     slot = _get_slot(ring.incoming_slots, ring.read_count)
     if not link.incoming:
         begin_message(engine, link, slot.header)
-    has_cell = slot.header.size > INLINE_SIZE
+    has_cell, is_probe = slot.header.size > INLINE_SIZE, slot.header.context <= PROBE_CONTEXT
     if has_cell:
         store_payload(engine, link, ring.peer_cells + slot.cell_index * CELL_STRIDE, CELL_SIZE)
-    else:
+    elif link.incoming:
         store_payload(engine, link, slot + HEADER_SIZE, INLINE_SIZE)
     ring.read_count += 1
     # The writer waits for slots only while all are unread, so those are released in batches.
@@ -192,7 +200,7 @@ def read_ring(engine: Engine, link: Link) -> bool:
         fence_memory()
         if ring.peer_sleep_flag.value == AWAITS_SPACE:
             _ring_doorbell(ring)
-    return True
+    return not is_probe
 
 
 @native

@@ -8,7 +8,7 @@ from tideover.native.functions import copy_bytes, native
 from tideover.native.heap import allocate, free
 from tideover.native.structures import Int64Array, get_size
 from tideover.transport.engine.float_sums import add_floats, has_nan
-from tideover.transport.engine.messaging import start_receive, start_send
+from tideover.transport.engine.messaging import start_limited_send, start_receive
 from tideover.transport.engine.operations import (
     append_operation,
     create_operation,
@@ -281,7 +281,9 @@ def _send_blocks(engine: Engine, collective: Collective, instruction: Instructio
     engine.serial += 1
     multicast_id = engine.serial if instruction.peer_count > 1 else 0
     for position in range(instruction.peer_count):
-        send = start_send(engine, instruction.peers[position], header, address, multicast_id)
+        send = start_limited_send(
+            engine, instruction.peers[position], header, address, multicast_id
+        )
         if send:
             send.parent = collective
             collective.pending_count += 1

@@ -30,6 +30,7 @@ from tideover.transport.engine.state import (
     Link,
     Operation,
 )
+from tideover.transport.messages import PROBE_CONTEXT
 
 # Bytes read from a socket before their destination is known. The rest is received in place.
 STAGING_SIZE = 1 << 15
@@ -86,7 +87,7 @@ def continue_socket_send(engine: Engine, link: Link, operation: Operation) -> bo
 
 @native
 def read_socket(engine: Engine, link: Link) -> bool:
-    """Pass what has arrived to the matcher. Return whether bytes moved."""
+    """Pass what has arrived to the matcher. Return whether more than probes has."""
     if link.descriptor < 0 or link.is_lost:
         return False
     stream = link.peer.send_link
@@ -109,9 +110,12 @@ def read_socket(engine: Engine, link: Link) -> bool:
         record_bytes(engine.log, link.peer.rank, address, size)
     if message:
         advance_message(engine, stream, size)
-    else:
-        parse_stream(engine, stream, engine.staging, address + size)
-    return True
+        return True
+    header, end = Header(engine.staging), address + size
+    parse_stream(engine, stream, header, end)
+    while end - header >= HEADER_SIZE and header.context <= PROBE_CONTEXT:
+        header = Header(header + HEADER_SIZE)
+    return header < end
 
 
 @native
@@ -122,7 +126,8 @@ def parse_stream(engine: Engine, link: Link, start: int, end: int) -> None:
     while end - start >= HEADER_SIZE:
         begin_message(engine, link, Header(start))
         start += HEADER_SIZE
-        start += store_payload(engine, link, start, end - start)
+        if link.incoming:
+            start += store_payload(engine, link, start, end - start)
     link.partial_header_size = end - start
     copy_bytes(link.partial_header, start, end - start)
 

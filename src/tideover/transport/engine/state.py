@@ -12,9 +12,10 @@ from tideover.native.structures import (
 )
 
 # The kinds of an operation. An unexpected message is one that has no receive yet.
-UNUSED, SEND, RECEIVE, UNEXPECTED_MESSAGE, COLLECTIVE = range(5)
+UNUSED, SEND, RECEIVE, UNEXPECTED_MESSAGE, COLLECTIVE, FLOW_MESSAGE = range(6)
 # The capacity of a receive that accepts any size, into memory that the engine allocates.
 ANY_SIZE = -1
+UNLIMITED_WINDOW = 1 << 60
 
 # The bits of `Engine.events`: what the engine needs the supervisor for.
 ERROR_EVENT, CONTROL_EVENT, CONNECTION_EVENT, LOST_LINK_EVENT = 1, 2, 4, 8
@@ -59,12 +60,16 @@ class Operation(Structure):
         link: Carries the rest of a partly received payload.
         parent: The collective that started this send or receive, for `instruction`.
         multicast_id: Equal and not 0 in sends of one payload, which share its copy.
+        is_detached: No request or collective owns this send.
+        position: Of a held send, `Peer.sent_size` after it. Of a deferred one, its number. Or 0.
+        partner: Links an announcement with the destination of its payload, in both directions.
     """
 
     next: "Operation"
     kind: int
     is_complete: bool
     owns_memory: bool
+    is_detached: bool
     header: Inline[Header]
     peer_rank: int
     address: int
@@ -76,6 +81,8 @@ class Operation(Structure):
     instruction: "Instruction"
     multicast_id: int
     collective: "Collective"
+    position: int
+    partner: "Operation"
 
 
 class Operations(Array[Operation]):
@@ -139,12 +146,54 @@ class Link(Structure):
     backlog: int
 
 
+class Flow(Structure):
+    """The counters of `flow_control` for one peer. Checkpoints hold them by name.
+
+    Attributes:
+        sent_size: With `credited_size`, the cost of all messages to it and of those it has matched.
+        window: Bounds their difference, with the extensions that stalls have caused.
+        deferred_count: Numbers the announcements to it.
+        stall_count: The ticks for which this rank has awaited a credit from it.
+        uncertain_count: `stall_count` when a probe last returned without proof of a cycle.
+        valid_serial: Older probes of this stall are outdated.
+        is_suspected: One probe has returned, and another one must confirm the cycle.
+        is_blocking: The present wait cannot end before a send to it does.
+        consumed_size: With `reported_size`, its counterparts of `sent_size` and `credited_size`.
+        granted_window: Its `window`. That is the initial one unless it `has_credit`.
+        announced_size: That of its next message, whose number is `announced_number`, or 0.
+        forwarded_serial: That of the newest probe that it has started.
+    """
+
+    sent_size: int
+    credited_size: int
+    window: int
+    small_extension: int
+    large_extension: int
+    deferred_count: int
+    stall_count: int
+    uncertain_count: int
+    valid_serial: int
+    is_suspected: bool
+    is_blocking: bool
+    has_credit: bool
+    consumed_size: int
+    reported_size: int
+    granted_window: int
+    announced_size: int
+    announced_number: int
+    forwarded_serial: int
+
+
 class Peer(Structure):
     """The traffic with one rank. An active peer has incomplete receives or queued sends.
 
     Attributes:
         receive_link: The link on which the peer sends. Two ranks can connect to each other at once.
+        receive_count: Its incomplete receives, and its `held` and `deferred` sends.
         byte_balance: The bytes written to its sockets, minus those read from them.
+        held: Small sends that are written, and that complete once the window covers them.
+        deferred: Large sends that are only announced.
+        announcements: Those from it whose payloads have not begun to arrive.
     """
 
     next: "Peer"
@@ -157,6 +206,10 @@ class Peer(Structure):
     send_link: Link
     receive_link: Link
     byte_balance: int
+    flow: Inline[Flow]
+    held: Inline[Queue]
+    deferred: Inline[Queue]
+    announcements: Inline[Queue]
 
 
 class Peers(Array[Peer]):
@@ -330,6 +383,11 @@ class Engine(Structure):
     Attributes:
         finished_sends: Complete sends that no collective has started.
         acknowledgements: Sends that matching has created, and that are not yet started.
+        probes: Those that have arrived, for the next wait. `probe_serial` numbers the own ones.
+        waiting_count: The held and deferred sends.
+        tick_time: When a wait next counts a tick of their stalls.
+        is_extending: Time alone may end such a stall, so the rank is not reported as blocked.
+        sender_count: The peers that have been sent a credit.
         has_backlog: A link has one.
         first_ring: With `second_ring`, the addresses of the rings to the group's first two ranks.
         discards_sends: The rank is a shadow, which has no sockets.
@@ -362,6 +420,13 @@ class Engine(Structure):
     unused_operation: Operation
     finished_sends: Inline[Queue]
     acknowledgements: Inline[Queue]
+    probes: Inline[Queue]
+    probe_serial: int
+    waiting_count: int
+    tick_time: int
+    is_extending: bool
+    sender_count: int
+    initial_window: int
     ready: Collective
     combining: Collective
     recent_calls: Headers

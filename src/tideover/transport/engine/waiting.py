@@ -40,7 +40,7 @@ from tideover.transport.engine.state import (
 )
 
 # All times are in nanoseconds.
-# A wait that is idle for this long reads every link. So a send never waits for its receive.
+# A wait that is idle for this long reads every link, so that only its window limits a sender.
 DRAIN_DELAY = 50_000
 # A wait starts without yields: each one could give a whole time slice to another process.
 SPIN_TIME = 100_000
