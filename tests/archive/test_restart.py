@@ -340,6 +340,13 @@ def test_message_between_steps_is_refused(job, step):
     assert "sent and not received" in run_model(job, *IMPORT).stderr
 
 
+def test_unread_credit_is_no_message_between_steps(job):
+    step = "comm.Recv(np.zeros(1 << 19), 1) if comm.rank == 0 else comm.Send(np.zeros(1 << 19), 0)"
+    job.write_program(step=step, step_count=1)
+    run_job(job, "source", *OPTIONS, "model.py", 0)
+    assert run_model(job, *IMPORT).wait() == 0
+
+
 def test_state_of_libraries_is_refused(job):
     setup = """
     import sqlite3

@@ -14,6 +14,7 @@ import pytest
 
 import tideover
 from tests.compatibility.released_job import MODELS
+from tests.faults.test_messages_in_flight import UNRECEIVED_MESSAGES
 from tests.harness import builds, gated_jobs
 from tests.harness.commands import assert_equal_files, read_files
 from tests.harness.driver import PROGRAMS
@@ -112,6 +113,11 @@ def test_c_job_with_unfinished_calls_resumes(installation, gate_index):
     arguments = (MODELS / "unfinished_calls.c", f"-I{PROGRAMS}", "-o", "model")
     builds.run_compiler(installation.job.directory, "mpicc", *arguments)
     installation.assert_resume_is_exact(gate_index, "-n", 12, "--nodes", 2, "./model")
+
+
+def test_job_with_messages_beyond_the_window_resumes(installation):
+    executable = builds.build_model(installation.job, "c", 9, **UNRECEIVED_MESSAGES)
+    installation.assert_resume_is_exact(1, "-n", 2, "--nodes", 2, executable)
 
 
 def test_fortran_job_resumes(installation):

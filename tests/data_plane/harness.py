@@ -231,10 +231,10 @@ class MpiJob(contextlib.AbstractContextManager):
         have all attached, or whose remaining processes never will.
         """
         for group in groups:
-            data = self.services[group].save()
+            data, streams = save_service(self.services[group])
             self.services[group].close()
             self.services[group] = self._create_service(group)
-            self.services[group].restore(data)
+            self.services[group].restore(data, streams)
         for group in set(range(self.group_count)) - set(groups):
             self.services[group].drop_connections(set(groups))
         if len(groups) == self.group_count:
@@ -255,6 +255,17 @@ class MpiJob(contextlib.AbstractContextManager):
         self.replace_groups(groups)
         self.unpark()
         return True
+
+
+def save_service(service):
+    """Return the arguments of `MpiService.restore`."""
+    streams = {}
+
+    def copy_stream(index, stream):
+        stream.read_into(view := memoryview(bytearray(stream.size)), 0)
+        streams[index] = lambda start, end: [(start, end - start, view[start:end])]
+
+    return service.save(copy_stream), streams
 
 
 def run_ranks(command, rank_count, group_size=None, *, cut_seconds=None, **options):

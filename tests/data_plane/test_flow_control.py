@@ -71,7 +71,8 @@ DEADLOCK_BESIDE_A_SENDER = r"""
 int main(void) {
     char *buffer = calloc(MIB, 1);
     initialize_mpi();
-    while (rank == 2) MPI_Send(buffer, MIB, MPI_BYTE, 0, 0, WORLD);
+    for (int index = 0; rank == 2 && index < 500; index++)
+        MPI_Send(buffer, MIB, MPI_BYTE, 0, 0, WORLD);
     MPI_Recv(NULL, 0, MPI_BYTE, 1 - rank, 0, WORLD, MPI_STATUS_IGNORE);
 }
 """

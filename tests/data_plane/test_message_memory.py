@@ -92,14 +92,12 @@ def test_messages_below_the_limit_arrive(tmp_path, small_message_limit, round_me
     assert len(outputs[0].split()) == len(sizes)
 
 
-@pytest.mark.xfail(strict=True, reason="LIMIT-103, RANK-109: a message of 4 GiB fails a checkpoint")
 def test_saved_state_does_not_hold_a_message_as_one_value(parked_service):
     """The state is one MessagePack document, whose values end at 4 GiB."""
     saved_byte_count = len(parked_service.save())
     assert saved_byte_count < PENDING_BYTES // 2
 
 
-@pytest.mark.xfail(strict=True, reason="LIMIT-111: a checkpoint copies unreceived messages twice")
 def test_checkpoint_does_not_copy_messages_outside_the_memory_budget(parked_service):
     tracemalloc.start()
     try:

@@ -29,7 +29,7 @@ def test_unfinished_communication_survives_a_replacement_at_each_step(groups):
     assert len(states) >= 6
     collectives = [item.collective for state in states for item in state.requests]
     assert any(item and not item.is_complete and item.receives for item in collectives)
-    assert any(state.messages for state in states)
+    assert any(state.message_records for state in states)
 
 
 def test_results_do_not_depend_on_replacements_at_arbitrary_instants():
@@ -99,7 +99,7 @@ def test_half_sent_message_continues_at_its_offset(tmp_path, group_size, is_post
             ranks = [rank for item in job.services for rank in decode_group(item.save()).ranks]
             (send,) = [item.send for item in ranks[0].processes[0].engine.requests if item.send]
             assert 0 < send.offset < send.size
-            assert ranks[1].backlogs[0]
+            assert ranks[1].backlog_regions[0].size
             offsets.append(send.offset)
             job.replace_groups(groups)
             del job.blocked[0]

@@ -288,8 +288,9 @@ def _has_unfinished_message(rank: SavedRank) -> bool:
     engines = [process.engine for process in rank.processes if process.engine]
     requests = (item for engine in engines for item in engine.requests if item.is_active)
     return (
-        (any(rank.backlogs.values()) and not rank.has_only_flow_messages)
-        or any(engine.messages for engine in engines)
+        any(rank.backlogs.values())
+        or (bool(rank.backlog_regions) and not rank.has_only_flow_messages)
+        or any(engine.messages or engine.message_records for engine in engines)
         or any(
             item.send or item.collective or (item.receive and item.receive.is_complete)
             for item in requests

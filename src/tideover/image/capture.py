@@ -1,15 +1,17 @@
 """Captures the frozen process trees of a group."""
 
+import contextlib
 import errno
 import os
 import time
 from collections.abc import Callable, Mapping, Sequence
 
+from tideover.checkpoint.pages import PAGE_BYTES
 from tideover.errors import RetryError
 from tideover.filesystem.references import get_inode_path, prepare_snapshot
 from tideover.image import arch, system_v
 from tideover.image.attributes import save_attributes
-from tideover.image.contents import PagePlan, open_descriptor
+from tideover.image.contents import PagePlan, ReadInto, open_descriptor
 from tideover.image.context import ImageContext
 from tideover.image.descriptor_budget import check_descriptor_budget
 from tideover.image.descriptors.table import save_descriptors
@@ -24,12 +26,14 @@ from tideover.image.records import (
     Clocks,
     Image,
     MountFile,
+    PageRun,
     ProcessState,
     encode_image,
 )
 from tideover.image.signals import save_signals
 from tideover.image.state import Inspection
 from tideover.image.threads import save_threads
+from tideover.support.alignment import round_up
 from tideover.tracing.queries import ProcessAnswers, make_dumpable, query_processes
 from tideover.tracing.stopped import StoppedProcess
 
@@ -65,7 +69,7 @@ class Capture:
             save_tracer_state,
             undumpable,
         )
-        self._writer = SectionWriter(pages, undumpable)
+        self._pages, self._writer = pages, SectionWriter(pages, undumpable)
         self.page_counts, self.writer_counts = pages.page_counts, self._writer.writer_counts
         self._metadata = b""
         self._shared_inodes = {
@@ -83,6 +87,12 @@ class Capture:
                 os.fsync(descriptor)
         if self._has_file_server:
             prepare_snapshot()
+
+    def add_stream(self, section: int, read_into: ReadInto, byte_count: int) -> PageRun:
+        """Add bytes that no process has to a rank's pages. The caller keeps the result."""
+        ranges = [(0, round_up(byte_count, PAGE_BYTES))]
+        (run,) = self._pages.add_ranges(section, lambda: contextlib.nullcontext(read_into), ranges)
+        return run
 
     def write_pages(self, targets: Sequence[SectionTarget]) -> list[int]:
         """Write each rank's page section, and return their sizes."""

@@ -111,6 +111,25 @@ class PageSections(contextlib.ExitStack):
                     for page_offset in range(start, start + size, PAGE_BYTES):
                         yield page_offset, zero_page
 
+    def iterate_stream(
+        self, run: PageRun, start: int, end: int
+    ) -> Iterator[tuple[int, int, memoryview | None]]:
+        """Read a range of a result of `Capture.add_stream`, after `request_runs`.
+
+        Yield the offset, the size and the bytes, or None for zeros, of consecutive whole pages.
+        """
+        if not 0 <= start <= end <= run.page_count * PAGE_BYTES:
+            raise CorruptDataError(f"bytes {start} to {end} exceed {run}")
+        index, position = start // PAGE_BYTES, start - start % PAGE_BYTES
+        part = PageRun(position, -(-end // PAGE_BYTES) - index, run.section, run.first_page + index)
+        for offset, data in self.iterate_data([part]):
+            if position < offset:
+                yield position, offset - position, None
+            yield offset, len(data), data
+            position = offset + len(data)
+        if position < end:
+            yield position, end - position, None
+
     def write_runs(
         self, descriptor: int, runs: Iterable[PageRun], includes_zeros: bool = False
     ) -> None:

@@ -5,7 +5,7 @@ import functools
 import os
 import socket
 import struct
-from collections.abc import Collection, Container, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -17,6 +17,7 @@ from tideover.mpi.data_plane.usage_checks import CHECKS_VARIABLE
 from tideover.mpi.hosting.arena import Arena
 from tideover.mpi.hosting.events import EventSet
 from tideover.mpi.hosting.loader import read_engine_image
+from tideover.mpi.hosting.payloads import PayloadReader, PayloadWriter, StreamSource
 from tideover.mpi.hosting.process import MESSAGE, Process
 from tideover.mpi.hosting.rank import Rank
 from tideover.mpi.hosting.receive_logs import GroupLog, LogReplayer, LogSender
@@ -210,16 +211,27 @@ class MpiService:
             process.write_client("is_parked", 0)
         self.wake_ranks()
 
-    def save(self) -> bytes:
-        """Return the state of the parked ranks, once the groups' byte balances sum to 0."""
+    def save(self, add_stream: Callable[[int, PayloadWriter], None] | None = None) -> bytes:
+        """Return the state of the parked ranks, once the groups' byte balances sum to 0.
+
+        `add_stream` gets the index and the payload stream of each rank that has one. A stream is
+        valid until `unpark`.
+        """
         self.stop_drain()
+        settings, ranks = self._settings, []
         with self._channels.map_memory() as memory:
-            settings, ranks = self._settings, [rank.save(memory) for rank in self._ranks.values()]
+            for index, rank in enumerate(self._ranks.values()):
+                ranks.append(rank.save(memory, payloads := PayloadWriter()))
+                if payloads.size and add_stream:
+                    add_stream(index, payloads)
         layout = settings.first_rank, settings.rank_count, settings.reduction_order
         return msgspec.msgpack.encode(SavedGroup(VERSION, *layout, ranks))
 
-    def restore(self, data: bytes) -> None:
-        """Continue the restored processes, which stay parked until `unpark`."""
+    def restore(self, data: bytes, streams: Mapping[int, StreamSource] | None = None) -> None:
+        """Continue the restored processes, which stay parked until `unpark`.
+
+        `streams` has those of `save`, by their indices.
+        """
         settings, saved = self._settings, decode_group(data)
         found = saved.first_rank, len(saved.ranks), saved.rank_count, saved.reduction_order
         expected = (
@@ -234,8 +246,8 @@ class MpiService:
                 f"reduction_order) = {found}, expected {expected}."
             )
         self._is_parking = True
-        for rank, saved_rank in zip(self._ranks.values(), saved.ranks, strict=True):
-            rank.restore(saved_rank)
+        for index, rank in enumerate(self._ranks.values()):
+            rank.restore(saved.ranks[index], PayloadReader((streams or {}).get(index)))
 
     def start_log(self, capacity_bytes: int) -> None:
         """Log what the ranks receive after the last `save`, in `capacity_bytes` for each."""

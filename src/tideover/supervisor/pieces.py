@@ -14,6 +14,7 @@ from tideover.checkpoint.piece import PieceLabel, PieceReader, PieceWriter, comp
 from tideover.errors import CorruptDataError
 from tideover.image.capture import Capture
 from tideover.image.page_writing import BaseDigests, FreeSlots, SectionTarget, compute_section_bound
+from tideover.image.records import PageRun
 from tideover.image.sections import PageRequest, PageSections, SectionFile
 from tideover.paging.slots import MAX_EXTENT_PAGES
 from tideover.supervisor.messages import GroupSettings, WritePieces
@@ -27,6 +28,7 @@ class GroupState(msgspec.Struct, frozen=True):
         first_runtime_descriptor: That of the launch. The ranks' client has it in its memory.
         steps: The step word of each rank.
         is_at_boundary: Each rank has exited, or waits at a step boundary.
+        message_pages: The payload streams of the section "mpi", for the ranks that have one.
     """
 
     is_launched: bool
@@ -36,6 +38,7 @@ class GroupState(msgspec.Struct, frozen=True):
     stdin_offset: int = 0  # Of a piped standard input.
     step_count: int = 0
     is_at_boundary: bool = True
+    message_pages: tuple[PageRun, ...] = ()
 
 
 class GroupWriter:

@@ -1,6 +1,7 @@
 """The process trees of a group's ranks: their launch, capture, restore and exit."""
 
 import contextlib
+import functools
 import os
 from collections.abc import Callable
 from pathlib import Path
@@ -12,7 +13,9 @@ from tideover.filesystem.references import finish_restore
 from tideover.image import ImageContext, inspect_trees, restore_trees
 from tideover.image.capture import Capture
 from tideover.image.hierarchy import read_last_pid, write_last_pid
+from tideover.image.records import PageRun
 from tideover.image.sections import PageRequest
+from tideover.mpi.hosting.payloads import PayloadWriter
 from tideover.mpi.service import MpiService
 from tideover.sandbox.sandbox import Sandbox
 from tideover.sandbox.settings import RUNTIME_DIRECTORY
@@ -144,8 +147,11 @@ class RankTrees:
             return
         with reader.open_sections(request_pages) as sections:
             self.root_pids[:] = restore_trees(self._context, reader.get_section("image"), sections)
+            runs = reader.state.message_pages
+            sections.request_runs(runs)
+            streams = {run.section: functools.partial(sections.iterate_stream, run) for run in runs}
+            self._mpi.restore(reader.get_section("mpi"), streams)
         self._sandbox.share_file_digests()
-        self._mpi.restore(reader.get_section("mpi"))
         self.is_frozen = True
         self.binding.suspend()
 
@@ -177,8 +183,15 @@ class RankTrees:
 
     def create_writer(self, capture: Capture | None, *, is_at_boundary: bool) -> GroupWriter:
         """Add the messages of the drained links to the result of `freeze`."""
-        state = replace(self._get_state(), is_at_boundary=is_at_boundary)
-        return GroupWriter(state, capture, self._mpi.save() if capture else b"")
+        runs: list[PageRun] = []
+
+        def add_stream(index: int, stream: PayloadWriter) -> None:
+            assert capture is not None
+            runs.append(capture.add_stream(index, stream.read_into, stream.size))
+
+        mpi_state = self._mpi.save(add_stream) if capture else b""
+        state = replace(self._get_state(), is_at_boundary=is_at_boundary, message_pages=tuple(runs))
+        return GroupWriter(state, capture, mpi_state)
 
     def thaw(self) -> None:
         """Let the ranks go on, if they are frozen."""

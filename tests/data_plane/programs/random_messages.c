@@ -13,6 +13,7 @@ typedef struct { int source, destination, word_count, send_mode, receive_mode; u
 static int rank, rank_count, message_count, order[MAX_COUNT];
 static uint64_t generator, checksum;
 static Message messages[MAX_COUNT];
+void pass_gate(void) __attribute__((weak));
 
 static uint64_t draw_number(uint64_t limit) {
     generator = generator * 6364136223846793005u + 1442695040888963407u;
@@ -125,6 +126,7 @@ static void run_nonblocking_round(void) {
         if (item->send_mode == 2) MPI_Request_free(&requests[tag]);
     }
     int delay = draw_number(4), is_polling = draw_number(2), flag = 0;
+    if (pass_gate) pass_gate();
     if (delay == 1) MPI_Barrier(WORLD);
     if (delay == 2) access_window();
     receive_messages();

@@ -14,7 +14,7 @@ from collections.abc import Callable, Collection, Iterator
 
 from tideover.mpi.hosting.arena import store_bytes
 from tideover.mpi.hosting.receive_logs import LogSender
-from tideover.mpi.hosting.saving import iterate_peers, read_allocation, read_region
+from tideover.mpi.hosting.saving import iterate_peers
 from tideover.native import heap
 from tideover.transport.engine import rings
 from tideover.transport.engine.messaging import get_send_link
@@ -71,7 +71,7 @@ class Backlogs:
         """Move `pending` to the selected arena. No thread may run in `engine`."""
         for peer_rank, data in self.pending.items():
             link = get_send_link(engine, get_peer(engine, peer_rank))
-            backlog = store_bytes(_read_backlog(link) + data)
+            backlog = store_bytes(b"".join((_read_backlog(link), data)))
             heap.free(link.backlog)
             link.backlog, link.partial_header_size, engine.has_backlog = backlog, 0, True
         self.pending.clear()
@@ -83,13 +83,15 @@ class Backlogs:
         memory: mmap.mmap,
         ranks: range,
         rank: int,
-    ) -> dict[int, bytes]:
+    ) -> dict[int, bytearray]:
         """Return the unread bytes of `rank`, with those in the rings from its group's `ranks`."""
         links = {peer.rank: peer.send_link for peer in (iterate_peers(engine) if engine else ())}
         backlogs = {}
         for peer_rank in {*links, *self.pending, *ranks}:
             link = links.get(peer_rank) or Link(0)
-            data = _read_backlog(link) + self.pending.get(peer_rank, b"")
+            data = self.pending.get(peer_rank, bytearray())
+            if (start := _read_backlog(link)) or peer_rank in ranks:  # Otherwise it needs no copy.
+                data = start + data
             if peer_rank in ranks:
                 indices = rank - ranks.start, peer_rank - ranks.start
                 if _is_slot_filled(memory, layout, *indices, link.ring.read_count if link else 0):
@@ -99,7 +101,7 @@ class Backlogs:
         return backlogs
 
 
-def has_only_flow_messages(engine: Engine | None, backlogs: dict[int, bytes]) -> bool:
+def has_only_flow_messages(engine: Engine | None, backlogs: dict[int, bytearray]) -> bool:
     """Return whether `backlogs` has only credits and the like, and no part of a message."""
     for peer_rank, data in backlogs.items():
         peer = engine.peers[peer_rank] if engine else None
@@ -111,17 +113,18 @@ def has_only_flow_messages(engine: Engine | None, backlogs: dict[int, bytes]) ->
     return True
 
 
-def _read_backlog(link: Link) -> bytes:
+def _read_backlog(link: Link) -> bytearray:
     """Return the bytes that have left `link`, and that the matcher has not seen."""
-    if link and link.backlog:
-        return read_allocation(link.backlog).data
-    size = link.partial_header_size if link else 0
-    return read_region(link.partial_header, size).data if size else b""
+    if not link:
+        return bytearray()
+    address = link.backlog or link.partial_header
+    size = heap.get_allocation_size(address) if link.backlog else link.partial_header_size
+    return bytearray((ctypes.c_char * size).from_address(address))
 
 
-def _parse_header(data: bytes, offset: int) -> Header:
+def _parse_header(data: bytes | bytearray, offset: int) -> Header:
     header = Header.create()
-    ctypes.memmove(header, data[offset : offset + HEADER_SIZE], HEADER_SIZE)
+    ctypes.memmove(header, bytes(data[offset : offset + HEADER_SIZE]), HEADER_SIZE)
     return header
 
 
@@ -139,7 +142,12 @@ def _is_slot_filled(
 
 
 def _iterate_slots(
-    link: Link, backlog: bytes, layout: ChannelLayout, memory: mmap.mmap, receiver: int, sender: int
+    link: Link,
+    backlog: bytearray,
+    layout: ChannelLayout,
+    memory: mmap.mmap,
+    receiver: int,
+    sender: int,
 ) -> Iterator[bytes]:
     """Yield the unread content of a ring as a socket would have it. It follows `backlog`."""
     incoming = link.incoming if link else None

@@ -13,6 +13,7 @@ from tideover.mpi.data_plane import client, constants
 from tideover.mpi.hosting import messages
 from tideover.mpi.hosting.arena import CHANNELS_ADDRESS, WORDS_ADDRESS, Arena
 from tideover.mpi.hosting.backlogs import Backlogs, has_only_flow_messages
+from tideover.mpi.hosting.payloads import PayloadReader, PayloadWriter
 from tideover.mpi.hosting.process import Process
 from tideover.mpi.hosting.saved_format import SavedProcess, SavedRank
 from tideover.mpi.hosting.saving import restore_engine, save_engine
@@ -251,7 +252,7 @@ class Rank:
         process.send_reply()
         self._host.report_blocked(self.rank, description)
 
-    def save(self, channel_memory: mmap.mmap) -> SavedRank:
+    def save(self, channel_memory: mmap.mmap, payloads: PayloadWriter) -> SavedRank:
         if self.owner is not None:
             self.owner.cache.report_states(is_engine_stopped=True)
             for handle in self.owner.cache.files.files:
@@ -261,7 +262,9 @@ class Rank:
                 process.pid,
                 process.client_address,
                 process.token,
-                save_engine(process.plane, process.cache) if process.communicates else None,
+                save_engine(process.plane, process.cache, payloads)
+                if process.communicates
+                else None,
             )
             for process in self.processes
             if process.read_client() is not None
@@ -275,21 +278,26 @@ class Rank:
             *flags,
             self.control_plane.save(),
             processes,
-            {} if has_exited else backlogs,
+            {},
             has_only_flow_messages(self.engine, backlogs),
+            {}
+            if has_exited
+            else {peer: payloads.add_buffer(data) for peer, data in backlogs.items()},
         )
 
-    def restore(self, saved: SavedRank) -> None:
+    def restore(self, saved: SavedRank, payloads: PayloadReader) -> None:
         self.is_initialized, self.is_finalized = saved.is_initialized, saved.is_finalized
         self._is_finalizing = saved.is_finalizing
         self.control_plane.restore(saved.tables)
         for peer_rank, data in saved.backlogs.items():
             self.backlogs.pending[peer_rank] += data
+        for peer_rank, region in saved.backlog_regions.items():
+            self.backlogs.pending[peer_rank] = payloads.read_region(region)
         for item in saved.processes:
             identity = item.pid, item.client_address, item.token
             process = self._add_process(identity, item.engine is not None)
             if item.engine is not None:
-                restore_engine(process.plane, process.cache, item.engine)
+                restore_engine(process.plane, process.cache, item.engine, payloads)
             process.write_client("engine", 0)
 
     def close(self) -> None:

@@ -17,8 +17,12 @@ VERSION = 2
 
 
 class Region(Struct):
+    """If `size` is not 0, the bytes are at `offset` in the rank's payload stream, not in `data`."""
+
     address: int
     data: bytes
+    offset: int = 0
+    size: int = 0
 
 
 class SavedMessage(Struct):
@@ -129,6 +133,8 @@ class SavedCommunicator(Struct):
 
 
 class SavedEngine(Struct):
+    """`message_records` are those of `data_plane.message_records`. Version 3 has `messages`."""
+
     synchronous_count: int
     communicators: list[SavedCommunicator]
     datatypes: list[DatatypeDescriptor]
@@ -138,6 +144,7 @@ class SavedEngine(Struct):
     windows: list[bytes]  # Each has a `data_plane.window_state.WindowState` and its targets.
     flows: dict[int, dict[str, int]] = {}  # By peer, those fields of its `Flow` that are not 0.
     probe_serial: int = 0
+    message_records: Region | None = None
 
 
 class SavedProcess(Struct):
@@ -150,7 +157,10 @@ class SavedProcess(Struct):
 
 
 class SavedRank(Struct):
-    """`backlogs` has the unread bytes from each peer: a `Header` and a payload for each message."""
+    """The unread bytes from each peer are a `Header` and a payload for each message.
+
+    They are in `backlog_regions`, or in version 3 in `backlogs`.
+    """
 
     is_initialized: bool
     is_finalizing: bool
@@ -158,7 +168,8 @@ class SavedRank(Struct):
     tables: bytes
     processes: list[SavedProcess]
     backlogs: dict[int, bytes]
-    has_only_flow_messages: bool = False  # In `backlogs`.
+    has_only_flow_messages: bool = False  # Among the unread bytes.
+    backlog_regions: dict[int, Region] = {}
 
 
 class _Version(Struct):

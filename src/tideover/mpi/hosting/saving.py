@@ -1,7 +1,6 @@
 """Copies the requests and messages of a parked engine to their stored form, and back."""
 
 import bisect
-import ctypes
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -10,8 +9,8 @@ from tideover.mpi.data_plane.buffers import STAGING_SIZE
 from tideover.mpi.data_plane.constants import FIRST_REQUEST
 from tideover.mpi.data_plane.requests import create_request, release_request, set_buffer
 from tideover.mpi.data_plane.state import Communicator, Datatype, Plane, Request, Staging
-from tideover.mpi.hosting.arena import store_bytes
 from tideover.mpi.hosting.cache import Cache
+from tideover.mpi.hosting.payloads import PayloadReader, PayloadWriter
 from tideover.mpi.hosting.saved_format import (
     Region,
     SavedCollective,
@@ -25,7 +24,6 @@ from tideover.mpi.hosting.windows import save_window
 from tideover.native import heap
 from tideover.native.structures import get_fields, get_size
 from tideover.support.address_space import RUNTIME_ADDRESSES
-from tideover.transport.diagnosis import iterate_operations
 from tideover.transport.engine import state
 from tideover.transport.engine.flow_control import (
     add_announcement,
@@ -68,30 +66,33 @@ def _iterate_queue(queue: Queue) -> Iterator[Operation]:
         operation = operation.next
 
 
-def read_region(address: int, size: int) -> Region:
-    # `string_at` takes a size of 32 bits.
-    return Region(int(address), bytes((ctypes.c_char * size).from_address(address)))
+def _iterate_incomplete_operations(engine: Engine) -> Iterator[Operation]:
+    """Yield the sends, and the receives from a known peer, and some unexpected messages."""
+    for peer in iterate_peers(engine):
+        for queue in (peer.posted, peer.held, peer.deferred):
+            yield from _iterate_queue(queue)
+        yield from (item.partner for item in _iterate_queue(peer.announcements))
+        if link := peer.send_link:
+            yield from _iterate_queue(link.sends)
+            yield from filter(None, [link.incoming])
 
 
-def read_allocation(address: int) -> Region:
-    return read_region(address, heap.get_allocation_size(address))
-
-
-def save_engine(plane: Plane, cache: Cache) -> SavedEngine:
-    return _Writer(plane, cache).save_engine()
+def save_engine(plane: Plane, cache: Cache, payloads: PayloadWriter) -> SavedEngine:
+    return _Writer(plane, cache, payloads).save_engine()
 
 
 class _Writer:
-    def __init__(self, plane: Plane, cache: Cache) -> None:
-        self._plane, self._cache = plane, cache
+    def __init__(self, plane: Plane, cache: Cache, payloads: PayloadWriter) -> None:
+        self._plane, self._cache, self._payloads = plane, cache, payloads
         self._communicator_indices = {item: index for index, item in enumerate(cache.communicators)}
         self._datatype_indices: dict[Datatype, int] = {}
         self._posted_receives: defaultdict[int, list[Operation]] = defaultdict(list)
         self._queued_sends: defaultdict[int, list[Operation]] = defaultdict(list)
-        for operation in iterate_operations(plane.engine, state.SEND, state.RECEIVE):
+        for operation in sorted(
+            _iterate_incomplete_operations(plane.engine), key=lambda item: item.order
+        ):
             parts = self._queued_sends if operation.kind == state.SEND else self._posted_receives
-            if not operation.is_complete:
-                parts[operation.parent].append(operation)
+            parts[operation.parent].append(operation)
 
     def save_engine(self) -> SavedEngine:
         plane, cache = self._plane, self._cache
@@ -105,14 +106,9 @@ class _Writer:
             )
             for item, hosted in cache.communicators.items()
         ]
-        messages = [
-            _save_message(message)
-            for peer in iterate_peers(plane.engine)
-            for message in _iterate_queue(peer.unexpected)
-        ]
         datatypes = [cache.datatypes[datatype] for datatype in self._datatype_indices]
         acknowledgements = [
-            _save_message(send) for send in self._queued_sends[0] if send.is_detached
+            self._save_message(send) for send in self._queued_sends[0] if send.is_detached
         ]
         windows = list(map(save_window, cache.windows.values()))
         return SavedEngine(
@@ -120,7 +116,7 @@ class _Writer:
             communicators,
             datatypes,
             requests,
-            messages,
+            [],
             acknowledgements,
             windows,
             {
@@ -129,6 +125,7 @@ class _Writer:
                 if _has_traffic(peer.flow)
             },
             plane.engine.probe_serial,
+            self._payloads.add_messages(plane),
         )
 
     def _add_datatype(self, datatype: Datatype) -> int:
@@ -138,7 +135,7 @@ class _Writer:
         stagings, staging, reduction = [], request.stagings, request.reduction
         while staging:
             datatype, count = staging.datatype, staging.count
-            packed = read_region(staging + STAGING_SIZE, count * datatype.size)
+            packed = self._payloads.add_memory(staging + STAGING_SIZE, count * datatype.size)
             index = self._add_datatype(datatype)
             stagings.append(SavedStaging(index, staging.address, count, staging.use, packed))
             staging = staging.next
@@ -155,8 +152,8 @@ class _Writer:
                 reduction.is_commutative,
             ),
             stagings=stagings,
-            send=_save_message(send) if send and not send.is_complete else None,
-            receive=_save_message(request.receive) if request.receive else None,
+            send=self._save_message(send) if send and not send.is_complete else None,
+            receive=self._save_message(request.receive) if request.receive else None,
             collective=self._save_collective(request) if request.collective else None,
         )
 
@@ -184,11 +181,32 @@ class _Writer:
             blocks=[(block.address, block.size, block.is_fixed) for block in blocks],
             input_address=collective.input_address,
             output_address=collective.output_address,
-            scratch=read_allocation(collective.scratch) if collective.scratch else None,
-            receives=list(map(_save_message, (*self._posted_receives[collective], *finished))),
-            sends=list(map(_save_message, self._queued_sends[collective])),
-            retained=[read_allocation(item.address) for item in retained],
+            scratch=self._save_allocation(collective.scratch) if collective.scratch else None,
+            receives=list(map(self._save_message, (*self._posted_receives[collective], *finished))),
+            sends=list(map(self._save_message, self._queued_sends[collective])),
+            retained=[self._save_allocation(item.address) for item in retained],
         )
+
+    def _save_message(self, operation: Operation) -> SavedMessage:
+        message = SavedMessage(
+            **{name: getattr(operation.header, name) for name in _HEADER_FIELDS},
+            peer_rank=operation.peer_rank,
+            order=operation.order,
+            is_complete=operation.is_complete,
+            address=operation.address,
+            capacity=operation.capacity,
+            payload=self._save_allocation(operation.address) if operation.owns_memory else None,
+            offset=operation.offset,
+            is_arriving=bool(operation.link),
+            position=(operation.partner or operation).position,
+        )
+        if operation.parent and operation.kind == state.RECEIVE:
+            offset = operation.instruction - operation.parent.plan.instructions
+            message.instruction_index = offset // _INSTRUCTION_SIZE
+        return message
+
+    def _save_allocation(self, address: int) -> Region:
+        return self._payloads.add_memory(address, heap.get_allocation_size(address))
 
 
 def _has_traffic(flow: state.Flow) -> bool:
@@ -199,32 +217,16 @@ def _save_flow(flow: state.Flow) -> dict[str, int]:
     return {name: int(value) for name in _FLOW_FIELDS if (value := getattr(flow, name))}
 
 
-def _save_message(operation: Operation) -> SavedMessage:
-    message = SavedMessage(
-        **{name: getattr(operation.header, name) for name in _HEADER_FIELDS},
-        peer_rank=operation.peer_rank,
-        order=operation.order,
-        is_complete=operation.is_complete,
-        address=operation.address,
-        capacity=operation.capacity,
-        payload=read_allocation(operation.address) if operation.owns_memory else None,
-        offset=operation.offset,
-        is_arriving=bool(operation.link),
-        position=(operation.partner or operation).position,
-    )
-    if operation.parent and operation.kind == state.RECEIVE:
-        offset = operation.instruction - operation.parent.plan.instructions
-        message.instruction_index = offset // _INSTRUCTION_SIZE
-    return message
-
-
-def restore_engine(plane: Plane, cache: Cache, saved: SavedEngine) -> None:
+def restore_engine(plane: Plane, cache: Cache, saved: SavedEngine, payloads: PayloadReader) -> None:
     """Fill a new engine, whose arena is selected."""
-    _Reader(plane, cache, saved).restore_engine()
+    _Reader(plane, cache, saved, payloads).restore_engine()
 
 
 class _Reader:
-    def __init__(self, plane: Plane, cache: Cache, saved: SavedEngine) -> None:
+    def __init__(
+        self, plane: Plane, cache: Cache, saved: SavedEngine, payloads: PayloadReader
+    ) -> None:
+        self._payloads = payloads
         self._plane, self._engine, self._cache, self._saved = plane, plane.engine, cache, saved
         self._communicators = list(map(self._restore_communicator, saved.communicators))
         self._datatypes = list(map(cache.add_retired_datatype, saved.datatypes))
@@ -257,6 +259,8 @@ class _Reader:
             operation = self._restore_message(state.UNEXPECTED_MESSAGE, message)
             append_operation(get_peer(engine, message.peer_rank).unexpected, operation)
         engine.unexpected_count = len(saved.messages)
+        if saved.message_records:
+            self._payloads.load_messages(plane, saved.message_records)
         for message in saved.acknowledgements:
             self._restore_message(state.SEND, message).is_detached = True
         for number, destination in sorted(self._announcements):
@@ -270,6 +274,7 @@ class _Reader:
                 append_operation(link.sends, send)
                 activate_peer(engine, peer)
                 engine.events |= state.CONNECTION_EVENT
+        self._payloads.finish()
 
     def _restore_communicator(self, saved: SavedCommunicator) -> Communicator:
         if saved.descriptor is not None:
@@ -281,8 +286,9 @@ class _Reader:
 
     def _restore_region(self, region: Region, header_size: int = 0) -> int:
         """Return a new allocation that has the data after `header_size` bytes."""
-        address = store_bytes(bytes(header_size) + region.data)
-        end = region.address + len(region.data)
+        size = region.size or len(region.data)
+        address, end = heap.allocate(header_size + size), region.address + size
+        self._payloads.load_region(region, address + header_size)
         bisect.insort(self._regions, (region.address, end, address + header_size))
         return address
 
