@@ -54,6 +54,10 @@ int main(int argc, char **argv) {
     if (rank == 2 && is_file) fclose(fopen("sent", "w"));
     if (rank == 2) MPI_Send(NULL, 0, MPI_BYTE, 1, 1, WORLD);
     while (rank == 1 && is_file && access("sent", F_OK)) usleep(1000);
+    while (rank == 1 && !strcmp(argv[1], "late") && access("released", F_OK)) usleep(1000);
+    if (rank == 1) MPI_Send(NULL, 0, MPI_BYTE, 1, 2, WORLD);
+    if (rank == 1) MPI_Probe(1, 2, WORLD, MPI_STATUS_IGNORE);
+    if (rank == 1) MPI_Recv(NULL, 0, MPI_BYTE, 1, 2, WORLD, MPI_STATUS_IGNORE);
     if (rank == 1) MPI_Recv(NULL, 0, MPI_BYTE, 2, 1, WORLD, MPI_STATUS_IGNORE);
     if (rank == 1) MPI_Send(NULL, 0, MPI_BYTE, 0, 1, WORLD);
     while (rank == 0 && !strcmp(argv[1], "polling") && !flag)
@@ -133,6 +137,16 @@ def test_senders_share_the_memory_of_their_receiver(tmp_path):
 def test_sends_beyond_the_window_complete_if_their_receiver_needs_that(tmp_path, wait, size, count):
     command = [compile_source(tmp_path, LATE_RECEIVES), wait, size, count]
     assert run_ranks(command, 3, 2, working_directory=tmp_path) == ["done\n"] * 3
+
+
+@pytest.mark.parametrize("group_size", [1, 3])
+def test_cycle_that_closes_after_the_last_probe_is_found(tmp_path, group_size):
+    command = [compile_source(tmp_path, LATE_RECEIVES), "late", MIB, 40]
+    with MpiJob(command, 3, group_size, working_directory=tmp_path) as job:
+        job.wait_until(lambda: count_stall_ticks(job, 2) and job.blocked.get(2))
+        assert job.cut_anywhere([0])
+        (tmp_path / "released").touch()
+        assert job.finish() == ["done\n"] * 3
 
 
 @pytest.mark.parametrize("group_size", [1, 3])

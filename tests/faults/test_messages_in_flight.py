@@ -65,7 +65,7 @@ def test_deadlock_is_diagnosed_while_a_send_waits(job):
             MPI_Send(field, sizeof field, MPI_BYTE, 0, 0, MPI_COMM_WORLD);
         MPI_Recv(NULL, 0, MPI_BYTE, 1 - rank, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     """
-    launcher = gated.start_gated(job, 3, 1, builds.build_model(job, "c", setup=setup))
+    launcher = job.start("--nodes", 3, builds.build_model(job, "c", setup=setup))
 
     assert launcher.wait() == 1
     assert "deadlock" in launcher.stderr

@@ -16,7 +16,7 @@ TAG_UPPER_BOUND = 2**31 - 1
 ACKNOWLEDGEMENT_CONTEXT = 0
 # The negative contexts are those of `engine.flow_control`. Checkpoints hold these numbers.
 CREDIT_CONTEXT, ANNOUNCEMENT_CONTEXT, CLEARANCE_CONTEXT, PAYLOAD_CONTEXT = -1, -2, -3, -4
-PROBE_CONTEXT, UNCERTAIN_PROBE_CONTEXT = -5, -6
+PROBE_CONTEXT, CYCLE_CONTEXT, UNCERTAINTY_CONTEXT, RETRY_CONTEXT = -5, -6, -7, -8
 
 # Call, element type, operation, root or peer, size in bytes. A negative field does not apply.
 SIGNATURE = struct.Struct("<Bbbxiq")

@@ -26,7 +26,7 @@ from tideover.mpi.data_plane.control import (
 from tideover.mpi.data_plane.reductions import combine_blocks
 from tideover.mpi.data_plane.replay import replay_records
 from tideover.mpi.data_plane.requests import finish_orphans_lazily, release_acknowledgements
-from tideover.mpi.data_plane.stalls import TICK_MILLISECONDS, serve_stalls
+from tideover.mpi.data_plane.stalls import TICK_MILLISECONDS, request_retries, serve_stalls
 from tideover.mpi.data_plane.state import Plane, Route, Waiter
 from tideover.mpi.data_plane.window_targets import serve_windows
 from tideover.native import heap, libc
@@ -203,6 +203,7 @@ def advance_wait(plane: Plane, call: Call, route: Route, wait: Wait) -> None:
             is_reported = wait.is_expected or plane.is_blocked or engine.is_extending
             if idle_time >= engine.blocked_time and not is_reported:
                 plane.is_blocked = is_reported = True
+                request_retries(engine)
                 ask_supervisor(plane, BLOCKED_REQUEST, call)
             milliseconds = -1 if is_reported else (engine.blocked_time - idle_time) // 1_000_000 + 1
             if _sleep(plane, TICK_MILLISECONDS if engine.waiting_count else milliseconds):

@@ -6,8 +6,12 @@ rank that cannot name those ranks, as in a test, returns it as uncertain, and th
 with the time of the stall. That of small messages does so in any case, but slowly, since a rank can
 also wait outside MPI. So an extension depends on the longest stall, and never on their number.
 
+The diagnosis of a deadlock needs silent links. So a rank that is reported as blocked sends a probe
+only on request, and each rank that has handled one requests another when it next blocks or polls.
+Once all ranks are blocked, a probe has therefore passed their final waits.
+
 A probe's `call` has the sender's rank and the receiver's, and its `call_size` a serial number.
-Probes count as no activity, so they do not hide a deadlock.
+Replies have the same words, and return on the probe's path. None of them counts as activity.
 """
 
 from tideover.mpi.data_plane import constants
@@ -36,7 +40,13 @@ from tideover.transport.engine.state import (
     Operation,
     Peer,
 )
-from tideover.transport.messages import ANY_SOURCE, PROBE_CONTEXT, UNCERTAIN_PROBE_CONTEXT
+from tideover.transport.messages import (
+    ANY_SOURCE,
+    CYCLE_CONTEXT,
+    PROBE_CONTEXT,
+    RETRY_CONTEXT,
+    UNCERTAINTY_CONTEXT,
+)
 
 TICK_MILLISECONDS = 8
 _MAX_PROBE_TICKS = 32
@@ -68,6 +78,8 @@ _DEPENDENCY_SIZE = get_size(_Dependency)
 def serve_stalls(plane: Plane, call: Call, route: Route) -> bool:
     """Call in a test, and repeatedly in a wait. Return whether a send was released."""
     engine = plane.engine
+    if engine.owes_retries and (route.is_immediate or call.stage == BOUNDARY_STAGE):
+        request_retries(engine)
     if not engine.probes.first and not engine.waiting_count:
         engine.is_extending = False
         return False
@@ -78,15 +90,27 @@ def serve_stalls(plane: Plane, call: Call, route: Route) -> bool:
     _find_dependency(plane, call, route, dependency)
     while engine.probes.first:
         probe = pop_operation(engine.probes)
-        _handle_probe(engine, probe.header, dependency)
+        _handle_probe(engine, probe.header, probe.peer_rank, dependency)
         release_operation(engine, probe)
     if now >= engine.tick_time:
         engine.tick_time = now + TICK_MILLISECONDS * 1_000_000
-        engine.is_extending = _count_tick(engine, dependency)
+        engine.is_extending = _count_tick(engine, dependency, plane.is_blocked)
         if engine.is_extending:
             withdraw_blocked_report(plane)
     send_acknowledgements(engine)
     return engine.waiting_count != waiting_count
+
+
+@native
+def request_retries(engine: Engine) -> None:
+    peer = engine.first_peer if engine.owes_retries else Peer(0)
+    while peer:
+        if peer.flow.owes_retry:
+            peer.flow.owes_retry = False
+            queue_flow_message(engine, peer.flow.probe_source, RETRY_CONTEXT, peer.rank, 0)
+        peer = peer.next
+    engine.owes_retries = False
+    send_acknowledgements(engine)
 
 
 @native
@@ -135,7 +159,7 @@ def _awaits_send(dependency: _Dependency, peer: Peer) -> bool:
 
 
 @native
-def _count_tick(engine: Engine, dependency: _Dependency) -> bool:
+def _count_tick(engine: Engine, dependency: _Dependency, is_blocked: bool) -> bool:
     """Return whether time alone may end the wait, which therefore is no deadlock."""
     peer, is_extending = engine.first_active_peer, False
     engine.probe_serial += 1
@@ -148,7 +172,8 @@ def _count_tick(engine: Engine, dependency: _Dependency) -> bool:
         elif flow.is_blocking or (is_waiting and dependency.is_uncertain):
             flow.stall_count = count = flow.stall_count + 1
             is_due = count > 1 and (count & count - 1 == 0 or count % _MAX_PROBE_TICKS == 0)
-            if (is_due or flow.is_suspected) and not peer.send_link.sends.first:
+            is_due = engine.needs_probe or (is_due and not is_blocked)
+            if is_due and not peer.send_link.sends.first:
                 ranks = engine.rank | peer.rank << 32
                 queue_flow_message(engine, peer.rank, PROBE_CONTEXT, ranks, engine.probe_serial)
             if peer.held.first:
@@ -157,6 +182,7 @@ def _count_tick(engine: Engine, dependency: _Dependency) -> bool:
             elif flow.uncertain_count:
                 is_extending |= count - flow.uncertain_count < 4 * _MAX_PROBE_TICKS
         peer = peer.next_active
+    engine.needs_probe = False
     return is_extending
 
 
@@ -171,21 +197,31 @@ def _extend_window(engine: Engine, peer: Peer, extension: int) -> None:
 
 
 @native
-def _handle_probe(engine: Engine, probe: Header, dependency: _Dependency) -> None:
+def _handle_probe(engine: Engine, probe: Header, source: int, dependency: _Dependency) -> None:
     sender, receiver_rank = get_peer(engine, probe.call & _RANK_MASK), probe.call >> 32
     flow, serial = sender.flow, probe.call_size
-    if sender.rank == engine.rank:
+    if sender.rank == engine.rank and probe.context == RETRY_CONTEXT:
+        engine.needs_probe = True
+    elif sender.rank == engine.rank:
         _handle_returned_probe(engine, get_peer(engine, receiver_rank), probe)
-        return
-    if serial <= flow.forwarded_serial:
-        return
-    flow.forwarded_serial = serial
+    elif probe.context != PROBE_CONTEXT:
+        queue_flow_message(engine, flow.probe_source, probe.context, probe.call, serial)
+    elif serial > flow.forwarded_serial:
+        flow.forwarded_serial, flow.probe_source = serial, source
+        flow.owes_retry = engine.owes_retries = True
+        _answer_probe(engine, probe, sender, dependency)
+
+
+@native
+def _answer_probe(engine: Engine, probe: Header, sender: Peer, dependency: _Dependency) -> None:
+    flow, receiver_rank = sender.flow, probe.call >> 32
     owes_credit = flow.consumed_size != flow.reported_size or not flow.has_credit
     if receiver_rank == engine.rank and owes_credit:
         queue_credit(engine, sender)
     elif dependency.is_global or dependency.is_uncertain:
-        context = PROBE_CONTEXT if dependency.is_global else UNCERTAIN_PROBE_CONTEXT
-        queue_flow_message(engine, sender.rank, context, probe.call, serial)
+        context = CYCLE_CONTEXT if dependency.is_global else UNCERTAINTY_CONTEXT
+        queue_flow_message(engine, flow.probe_source, context, probe.call, probe.call_size)
+        flow.owes_retry = False  # The sender is not blocked after that reply.
     else:
         if dependency.source != _NO_RANK:
             _forward_probe(engine, get_peer(engine, dependency.source), probe)
@@ -208,11 +244,13 @@ def _handle_returned_probe(engine: Engine, peer: Peer, probe: Header) -> None:
     flow, is_small = peer.flow, bool(peer.held.first)
     if probe.call_size < flow.valid_serial or not (is_small or peer.deferred.first):
         return
-    if probe.context == UNCERTAIN_PROBE_CONTEXT or not flow.is_blocking:
+    if probe.context == UNCERTAINTY_CONTEXT or not flow.is_blocking:
         flow.uncertain_count = flow.stall_count
         tick_count = _UNCERTAIN_SMALL_TICKS if is_small else _UNCERTAIN_LARGE_TICKS
         _extend_window(engine, peer, flow.window * flow.stall_count // tick_count)
-    elif flow.is_suspected:
+        return
+    engine.needs_probe = True
+    if flow.is_suspected:
         end_stall(engine, flow)
         extension = flow.small_extension if is_small else flow.large_extension
         _extend_window(engine, peer, max(2 * extension, MAX_WINDOW))

@@ -144,6 +144,7 @@ class SavedEngine(Struct):
     windows: list[bytes]  # Each has a `data_plane.window_state.WindowState` and its targets.
     flows: dict[int, dict[str, int]] = {}  # By peer, those fields of its `Flow` that are not 0.
     probe_serial: int = 0
+    probes: list[SavedMessage] = []
     message_records: Region | None = None
 
 

@@ -125,6 +125,7 @@ class _Writer:
                 if _has_traffic(peer.flow)
             },
             plane.engine.probe_serial,
+            list(map(self._save_message, _iterate_queue(plane.engine.probes))),
             self._payloads.add_messages(plane),
         )
 
@@ -210,7 +211,7 @@ class _Writer:
 
 
 def _has_traffic(flow: state.Flow) -> bool:
-    return bool(flow.sent_size or flow.consumed_size or flow.announced_size or flow.has_credit)
+    return any((flow.sent_size, flow.consumed_size, flow.announced_size, flow.forwarded_serial))
 
 
 def _save_flow(flow: state.Flow) -> dict[str, int]:
@@ -244,6 +245,9 @@ class _Reader:
             for name, value in fields.items():
                 setattr(flow, name, value)
             engine.sender_count += flow.has_credit
+            engine.owes_retries |= flow.owes_retry
+        for message in saved.probes:
+            append_operation(engine.probes, self._restore_message(state.FLOW_MESSAGE, message))
         for data in saved.windows:
             self._cache.add_window(data)
         count = max((item.handle - FIRST_REQUEST + 1 for item in saved.requests), default=0)
@@ -352,7 +356,7 @@ class _Reader:
                 self._announcements.append((saved.position, operation))
             peer.receive_count += kind == state.RECEIVE
             activate_peer(engine, peer)
-        elif not saved.is_complete:
+        elif kind == state.RECEIVE and not saved.is_complete:
             self._posted_receives.append(operation)
         return operation
 

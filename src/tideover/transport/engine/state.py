@@ -161,7 +161,8 @@ class Flow(Structure):
         consumed_size: With `reported_size`, its counterparts of `sent_size` and `credited_size`.
         granted_window: Its `window`. That is the initial one unless it `has_credit`.
         announced_size: That of its next message, whose number is `announced_number`, or 0.
-        forwarded_serial: That of the newest probe that it has started.
+        forwarded_serial: That of the newest probe that it has started, from `probe_source`.
+        owes_retry: That probe may have ended here, in a wait that has since changed.
     """
 
     sent_size: int
@@ -182,6 +183,8 @@ class Flow(Structure):
     announced_size: int
     announced_number: int
     forwarded_serial: int
+    probe_source: int
+    owes_retry: bool
 
 
 class Peer(Structure):
@@ -387,6 +390,7 @@ class Engine(Structure):
         waiting_count: The held and deferred sends.
         tick_time: When a wait next counts a tick of their stalls.
         is_extending: Time alone may end such a stall, so the rank is not reported as blocked.
+        needs_probe: The next tick sends probes in any case.
         sender_count: The peers that have been sent a credit.
         has_backlog: A link has one.
         first_ring: With `second_ring`, the addresses of the rings to the group's first two ranks.
@@ -425,6 +429,8 @@ class Engine(Structure):
     waiting_count: int
     tick_time: int
     is_extending: bool
+    needs_probe: bool
+    owes_retries: bool
     sender_count: int
     initial_window: int
     ready: Collective
