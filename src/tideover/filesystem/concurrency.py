@@ -5,11 +5,13 @@ import contextlib
 import os
 import traceback
 import types
-from collections.abc import AsyncIterator, Callable, Coroutine, Generator, Hashable
-from typing import Any
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Generator, Hashable
+from typing import Any, Generic, TypeVar
 
 from tideover.errors import CorruptDataError, TideoverError
 from tideover.filesystem.records import SystemCallError
+
+Result = TypeVar("Result")
 
 
 class TaskSet:
@@ -104,6 +106,30 @@ class KeyedMutexes:
             yield
         finally:
             self.release(key)
+
+
+class BatchedReads(Generic[Result]):
+    """Runs one read for each key at a time. The callers that arrive meanwhile share the next one.
+
+    So each result is from a read that began after its caller's request.
+    """
+
+    def __init__(self) -> None:
+        self._mutexes = KeyedMutexes()
+        self._next_results: dict[Hashable, asyncio.Future[Result]] = {}
+
+    async def read(self, key: Hashable, start_read: Callable[[], Awaitable[Result]]) -> Result:
+        if key in self._next_results:
+            return await asyncio.shield(self._next_results[key])
+        future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
+        self._next_results[key] = future
+        async with self._mutexes.hold(key):
+            del self._next_results[key]
+            try:
+                future.set_result(await start_read())
+            except Exception as error:
+                future.set_exception(error)
+        return future.result()
 
 
 async def gather_results(coroutines: list[Coroutine[Any, Any, Any]]) -> list[Any]:

@@ -8,6 +8,7 @@ import stat
 
 import msgspec
 
+from tideover.filesystem.concurrency import BatchedReads
 from tideover.filesystem.context import ServerContext
 from tideover.filesystem.directories import Directories, Listing
 from tideover.filesystem.inodes import Inodes
@@ -31,6 +32,7 @@ class Listings:
             "listings", int, _SavedListing
         )
         self._ids_by_handle: dict[int, int] = {}
+        self._reads: BatchedReads[Listing] = BatchedReads()
 
     async def read_entries(self, directory: int, handle: int, offset: int, size: int) -> bytes:
         """Return at most `size` bytes of the kernel's directory entries, from `offset` on."""
@@ -66,6 +68,8 @@ class Listings:
         parent = known.names[-1][0] if known.names else directory
         if known.attributes.host_path is not None:
             await self._context.host.load_directory(known.attributes.host_path)
-        entries = await self._directories.list_entries(directory, known.attributes.host_path)
+        entries = await self._reads.read(
+            directory, lambda: self._directories.list_entries(directory, known.attributes.host_path)
+        )
         dots = [(b".", Entry(directory, stat.S_IFDIR)), (b"..", Entry(parent, stat.S_IFDIR))]
         return _SavedListing(directory, dots + entries)

@@ -5,12 +5,14 @@ own requests change them.
 """
 
 import errno
+import functools
 import os
 import stat
 
 from msgspec import structs
 
 from tideover.filesystem import kernel_protocol as fuse
+from tideover.filesystem.concurrency import BatchedReads
 from tideover.filesystem.context import ServerContext
 from tideover.filesystem.device import Request
 from tideover.filesystem.file_data import NOW, AttributeChange, FileData
@@ -61,6 +63,7 @@ class NameRequests:
         self._context, self._namespace, self._data = context, namespace, data
         self._kernel, self._caches, self._races = context.kernel, caches, races
         self._unlinked_sockets: set[Name] = set()  # Those that a restore is binding again.
+        self._directory_reads: BatchedReads[Attributes] = BatchedReads()
         context.device.handlers |= {
             Opcode.LOOKUP: self._handle_lookup,
             Opcode.FORGET: self._handle_forget,
@@ -132,7 +135,14 @@ class NameRequests:
 
     async def _refresh_attributes(self, inode: int, *, needs_mtime: bool = False) -> Attributes:
         known = self._kernel[inode]
-        if is_private(inode) or not self._context.is_restoring:
+        if self._context.is_restoring and not is_private(inode):
+            return known.attributes
+        placement = self._context.placement
+        if stat.S_ISDIR(known.attributes.mode) and placement.get_home(inode) != placement.group:
+            # Python asks for the script's directory at each import, on every rank.
+            read_attributes = functools.partial(self._data.get_attributes, inode)
+            known.attributes = await self._directory_reads.read(inode, read_attributes)
+        else:
             known.attributes = await self._data.get_attributes(inode, needs_mtime=needs_mtime)
         return known.attributes
 
