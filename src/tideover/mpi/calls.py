@@ -40,12 +40,14 @@ class DatatypeDescriptor(Struct, frozen=True):
         runs: The offset and the size in bytes of each. Adjacent ones should be joined.
         axes: A count and a stride in bytes for each, outermost first.
         element: The type of all its values, or NONE if they differ.
+        repeats: An index in `runs`, a count and a stride for each run that stands for several.
     """
 
     extent: int
     runs: tuple[tuple[int, int], ...]
     axes: tuple[tuple[int, int], ...] = ()
     element: Element = Element.NONE
+    repeats: tuple[tuple[int, int, int], ...] = ()
 
 
 class OperationDescriptor(Struct, frozen=True):

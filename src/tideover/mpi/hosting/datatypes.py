@@ -1,7 +1,10 @@
 """Writes datatypes into an arena, and says which predefined operations apply to them."""
 
+import itertools
 import math
+import operator
 from array import array
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from tideover.mpi.calls import DatatypeDescriptor, Element
@@ -62,27 +65,47 @@ _ELEMENT_KINDS = (
 _KINDS_BY_ELEMENT = {Element[name]: kind for kind in _ELEMENT_KINDS for name in kind.sizes}
 
 
-def _store_words(words: list[int]) -> Int64Array:
+def _store_words(words: Sequence[int]) -> Int64Array:
     return Int64Array(store_bytes(array("q", words).tobytes()))
+
+
+def _expand_runs(
+    descriptor: DatatypeDescriptor,
+) -> tuple[Sequence[int], Sequence[int], int, int, int]:
+    """Return the offsets and the sizes of at least one run, their total size and their bounds."""
+    if not descriptor.runs or not all(count for count, _ in descriptor.axes):
+        return [0], [0], 0, 0, 0
+    words = array("q", itertools.chain.from_iterable(descriptor.runs))
+    run_offsets, run_sizes, offsets, sizes = words[::2], words[1::2], array("q"), array("q")
+    total_size, lower_bound = sum(run_sizes), min(run_offsets)
+    upper_bound, next_index = max(map(operator.add, run_offsets, run_sizes)), 0
+    for index, count, stride in descriptor.repeats:
+        offset, size = descriptor.runs[index]
+        offsets += run_offsets[next_index:index]
+        offsets.fromlist(list(range(offset, offset + count * stride, stride)))
+        sizes += run_sizes[next_index:index] + run_sizes[index : index + 1] * count
+        total_size, next_index = total_size + (count - 1) * size, index + 1
+        lower_bound, upper_bound = (
+            min(lower_bound, offsets[-1]),
+            max(upper_bound, offsets[-1] + size),
+        )
+    offsets += run_offsets[next_index:]
+    return offsets, sizes + run_sizes[next_index:], total_size, lower_bound, upper_bound
 
 
 def create_datatype(descriptor: DatatypeDescriptor) -> Datatype:
     """Return a new structure in the selected heap."""
     datatype = create_structure(Datatype)
-    runs = [run for run in descriptor.runs if run[1]]
-    axes = [axis for axis in descriptor.axes if axis[0] != 1]
-    size = sum(run_size for _, run_size in runs) * math.prod(count for count, _ in axes)
-    if not size:
-        runs, axes = [(0, 0)], []
-    datatype.size, datatype.extent = size, descriptor.extent
-    datatype.is_one_run = len(runs) == 1 and not axes
+    offsets, sizes, size, lower_bound, upper_bound = _expand_runs(descriptor)
+    axes = [axis for axis in descriptor.axes if axis[0] != 1 and size]
+    datatype.size = size * math.prod(count for count, _ in axes)
+    datatype.extent, datatype.is_one_run = descriptor.extent, len(offsets) == 1 and not axes
     spans = [(count - 1) * stride for count, stride in axes]
-    datatype.lower_bound = min(runs)[0] + sum(min(span, 0) for span in spans)
-    datatype.upper_bound = max(map(sum, runs)) + sum(max(span, 0) for span in spans)
+    datatype.lower_bound = lower_bound + sum(min(span, 0) for span in spans)
+    datatype.upper_bound = upper_bound + sum(max(span, 0) for span in spans)
     table = datatype.runs
-    table.run_size, table.offset_count = runs[0][1], len(runs)
-    table.offsets = _store_words([offset for offset, _ in runs])
-    table.sizes = _store_words([run_size for _, run_size in runs])
+    table.run_size, table.offset_count = sizes[0], len(offsets)
+    table.offsets, table.sizes = _store_words(offsets), _store_words(sizes)
     table.axis_count = len(axes) or 1
     table.axes = _store_words([item for axis in axes for item in axis] or [1, 0])
     element, kind = descriptor.element, _KINDS_BY_ELEMENT[descriptor.element]

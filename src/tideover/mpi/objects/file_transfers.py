@@ -37,7 +37,7 @@ _NAME = re.compile(r"File_(i?)(read|write)(_at|_shared|_ordered|)(_all|)(_begin|
 
 def _describe_items(address: int, count: int, datatype: Datatype) -> Items:
     layout, byte_count = describe_map(datatype.type_map), count * datatype.type_map.size
-    is_one_run = len(layout.runs) == 1 and not layout.axes
+    is_one_run = len(layout.runs) == 1 and not layout.axes and not layout.repeats
     if is_one_run and byte_count in (layout.runs[0][1], count * layout.extent):
         return Items(address + layout.runs[0][0], 0, 0)
     return Items(address, count, datatype.handle)

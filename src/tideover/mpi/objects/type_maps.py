@@ -5,7 +5,7 @@ Every constructor reduces to one form, which is a list of blocks that is repeate
 
 import functools
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -14,6 +14,8 @@ from tideover.mpi.calls import DatatypeDescriptor, Element
 from tideover.mpi.interface.abi import HANDLES
 
 Pairs = tuple[tuple[int, int], ...]
+_Series = tuple[tuple[int, int, int, int], ...]  # The offset and size of runs, a count, a stride.
+_Layout = tuple[_Series, Pairs]  # With the axes of `DatatypeDescriptor`.
 
 # The predefined types without gaps: the element, the size and the alignment of each list.
 _BASIC_TYPES = (
@@ -250,31 +252,38 @@ def _convert_prefix(type_map: TypeMap, length: int, unit: str, result_unit: str)
 
 
 def describe_map(type_map: TypeMap) -> DatatypeDescriptor:
-    runs, axes = _compute_layout(type_map)
-    return DatatypeDescriptor(type_map.extent, runs, axes, type_map.element)
+    series, axes = _compute_layout(type_map)
+    runs = tuple([item[:2] for item in series])
+    repeats = tuple([(index, *item[2:]) for index, item in enumerate(series) if item[2] > 1])
+    return DatatypeDescriptor(type_map.extent, runs, axes, type_map.element, repeats)
 
 
 def list_runs(type_map: TypeMap) -> Pairs:
     """Return the offset and the size of each contiguous part, in the order of a message."""
-    return _concatenate_layouts([(0, _compute_layout(type_map))])
+    runs = (
+        (0, (((offset + index * stride, size, 1, 0),), ()))
+        for offset, size, count, stride in _concatenate_layouts([(0, _compute_layout(type_map))])
+        for index in range(count)
+    )
+    return tuple([item[:2] for item in _concatenate_layouts(runs)])
 
 
-def _compute_layout(type_map: TypeMap) -> tuple[Pairs, Pairs]:
-    """Return the runs and the axes, as `DatatypeDescriptor` has them."""
+def _compute_layout(type_map: TypeMap) -> _Layout:
     if not type_map.size:
         return (), ()
     if not type_map.blocks:
-        return ((0, type_map.size),), ()
+        return ((0, type_map.size, 1, 0),), ()
     child_layouts = [_compute_layout(child) for child in type_map.children]
+    extents = [child.extent for child in type_map.children]
     parts = [
-        (offset, _repeat_layout(child_layouts[index], length, type_map.children[index].extent))
+        (offset, _repeat_layout(child_layouts[index], length, extents[index]))
         for offset, length, index in type_map.blocks
-        if length and type_map.children[index].size
+        if length and child_layouts[index][0]
     ]
-    layout: tuple[Pairs, Pairs]
+    layout: _Layout
     if len(parts) == 1:
-        offset, (runs, axes) = parts[0]
-        layout = tuple((offset + start, size) for start, size in runs), axes
+        offset, (series, axes) = parts[0]
+        layout = tuple([(offset + item[0], *item[1:]) for item in series]), axes
     else:
         layout = _concatenate_layouts(parts), ()
     for count, stride in reversed(type_map.axes):
@@ -282,25 +291,30 @@ def _compute_layout(type_map: TypeMap) -> tuple[Pairs, Pairs]:
     return layout
 
 
-def _repeat_layout(layout: tuple[Pairs, Pairs], count: int, stride: int) -> tuple[Pairs, Pairs]:
-    runs, axes = layout
+def _repeat_layout(layout: _Layout, count: int, stride: int) -> _Layout:
+    series, axes = layout
     if count == 1:
         return layout
-    if not axes and len(runs) == 1 and runs[0][1] == stride:
-        return ((runs[0][0], count * stride),), ()
-    return runs, ((count, stride), *axes)
+    if not axes and len(series) == 1 and series[0][1:3] == (stride, 1):
+        return ((series[0][0], count * stride, 1, 0),), ()
+    return series, ((count, stride), *axes)
 
 
-def _concatenate_layouts(parts: Sequence[tuple[int, tuple[Pairs, Pairs]]]) -> Pairs:
-    joined: list[tuple[int, int]] = []
-    for offset, (runs, axes) in parts:
+def _concatenate_layouts(parts: Iterable[tuple[int, _Layout]]) -> _Series:
+    """The last axis of a single run is not expanded, so a tile costs a step for each level."""
+    joined: list[tuple[int, int, int, int]] = []
+    end = None  # That of the last run, unless it is repeated.
+    for offset, (series, axes) in parts:
+        if axes and axes[-1][1] and len(series) == 1 and series[0][2] == 1:
+            series, axes = ((*series[0][:2], *axes[-1]),), axes[:-1]
         origins = [offset]
         for count, stride in axes:
             origins = [origin + index * stride for origin in origins for index in range(count)]
         for origin in origins:
-            for start, size in runs:
-                if joined and sum(joined[-1]) == origin + start:
-                    joined[-1] = joined[-1][0], joined[-1][1] + size
+            for start, size, count, stride in series:
+                if origin + start == end and count == 1:
+                    joined[-1] = joined[-1][0], joined[-1][1] + size, 1, 0
                 else:
-                    joined.append((origin + start, size))
+                    joined.append((origin + start, size, count, stride))
+                end = origin + start + size if count == 1 else None
     return tuple(joined)
