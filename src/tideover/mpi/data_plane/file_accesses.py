@@ -19,6 +19,7 @@ from tideover.mpi.data_plane.file_state import (
     Access,
     File,
     Transfer,
+    begin_operation,
 )
 from tideover.mpi.data_plane.ranges import (
     CURSOR_SIZE,
@@ -144,7 +145,7 @@ def _begin_batch(call: Call, file: File) -> None:
         access.refuses_lists = True
         begin_system_call(call, file)
         return
-    _set_callback(call, file, SYSTEM_CONTROL, access.batch.address, PROBE_STAGE)
+    begin_operation(call, SYSTEM_CONTROL, file.descriptor, access.batch.address, PROBE_STAGE)
     call.callback_arguments.fifth = command
 
 
@@ -165,15 +166,6 @@ def _begin_list_transfer(call: Call, file: File) -> None:
 @native
 def _begin_transfer(call: Call, file: File, data: int, offset: int, size: int, stage: int) -> None:
     transfer = Transfer(call.scratch)
-    _set_callback(call, file, SYSTEM_WRITE if transfer.is_write else SYSTEM_READ, data, stage)
+    operation = SYSTEM_WRITE if transfer.is_write else SYSTEM_READ
+    begin_operation(call, operation, file.descriptor, data, stage)
     transfer.values.second, transfer.values.third = offset, size
-
-
-@native
-def _set_callback(call: Call, file: File, operation: int, address: int, stage: int) -> None:
-    """The arguments are those of the client's `run_system_operation`, with one range."""
-    transfer, words = Transfer(call.scratch), call.callback_arguments
-    call.callback, transfer.stage = call.arguments[call.argument_count - 1], stage
-    words.first, words.second, words.third = transfer.values, operation, file.descriptor
-    words.fourth, words.fifth, words.sixth = address, 0, 0
-    words.seventh, words.eighth = transfer.values + 8, 1

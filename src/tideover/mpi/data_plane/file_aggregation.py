@@ -64,7 +64,7 @@ def begin_transfer(plane: Plane, call: Call, file: File, byte_count: int) -> boo
     values.first, values.second = transfer.round.cursor.offset, transfer.result
     values.third = 0 if ranges.is_unordered else 1
     values.fourth = 1 if byte_count >= ranges.range_count * _MIN_COARSE_BYTES else 0
-    begin_minimum(plane, call, file, 4, SPAN_STAGE)
+    begin_minimum(plane, call, file.communicator, 4, SPAN_STAGE)
     return True
 
 
@@ -84,7 +84,7 @@ def continue_transfer(plane: Plane, call: Call, file: File) -> bool:
         return _begin_round(plane, call, file)
     if stage == COUNT_STAGE:
         values.first = 1 if _allocate_received(state, file) else 0
-        begin_minimum(plane, call, file, 1, MEMORY_STAGE)
+        begin_minimum(plane, call, file.communicator, 1, MEMORY_STAGE)
     elif stage == MEMORY_STAGE and not values.first:
         transfer.is_aggregated = False
         return _begin_own_access(plane, call, file)
@@ -121,12 +121,12 @@ def finish_access(plane: Plane, call: Call, file: File) -> bool:
     if transfer.is_aggregated:
         advance_cursor(state.cursor, state.byte_count)
         values.first = state.cursor.offset
-        begin_minimum(plane, call, file, 3, ROUND_STAGE)
+        begin_minimum(plane, call, file.communicator, 3, ROUND_STAGE)
         return True
     transfer.result = access.result if access.result < 0 else transfer.result + access.result
     transfer.is_short = values.third != NO_LIMIT
     if transfer.is_collective:
-        begin_minimum(plane, call, file, 3, ERROR_STAGE)
+        begin_minimum(plane, call, file.communicator, 3, ERROR_STAGE)
     return transfer.is_collective
 
 

@@ -28,18 +28,27 @@ from tideover.mpi.data_plane.file_aggregation import (
     free_round,
 )
 from tideover.mpi.data_plane.file_state import (
+    CALL_STAGE,
     END_STAGE,
+    GETS_SIZE,
     HAS_OFFSET,
     IS_COLLECTIVE,
     RESET_STAGE,
+    RUNS_STEPS,
     SEEKS,
     SETS_VIEW,
     SPAN_STAGE,
+    SYNCS,
+    SYSTEM_GET_SIZE,
+    SYSTEM_SYNC,
     WRITES,
     File,
     Transfer,
     begin_minimum,
+    begin_operation,
+    create_transfer,
 )
+from tideover.mpi.data_plane.file_steps import begin_next_step
 from tideover.mpi.data_plane.file_views import list_ranges, try_set_view
 from tideover.mpi.data_plane.handlers import run_handler
 from tideover.mpi.data_plane.ranges import NO_LIMIT
@@ -47,9 +56,8 @@ from tideover.mpi.data_plane.requests import create_request
 from tideover.mpi.data_plane.state import Communicator, Plane, Route
 from tideover.native import libc
 from tideover.native.functions import native
-from tideover.native.structures import Int32Array, Int64Array, get_size
+from tideover.native.structures import Int32Array, Int64Array
 
-_TRANSFER_SIZE = get_size(Transfer)
 _SEEK_SET = 600  # In MPICH and in Open MPI.
 _BUFFER, _COUNT, _DATATYPE, _OUTPUT = range(4)  # The indices in `_get_items`.
 
@@ -57,6 +65,13 @@ _BUFFER, _COUNT, _DATATYPE, _OUTPUT = range(4)  # The indices in `_get_items`.
 @native
 def run_file_call(plane: Plane, call: Call, route: Route) -> int:
     """Continue a call of a route with a `file_action`, and return the client's next action."""
+    if route.file_action == RUNS_STEPS:
+        if call.stage == START_STAGE:
+            create_transfer(call)
+        if begin_next_step(plane, call):
+            return RUN_CALLBACK
+        _free_transfer(call)
+        return RETURN_RESULT
     if call.stage == START_STAGE and _start_file_call(plane, call, route):
         return RUN_CALLBACK
     if call.stage == FILE_STAGE and _continue_file_call(plane, call, route):
@@ -76,6 +91,13 @@ def _start_file_call(plane: Plane, call: Call, route: Route) -> bool:
         return False
     if route.file_action == SETS_VIEW:
         return try_set_view(plane, file, arguments) and _start_pointer_reset(plane, call)
+    if route.file_action & (SYNCS | GETS_SIZE):
+        if route.file_action == GETS_SIZE and not arguments[1]:
+            return False
+        create_transfer(call)
+        operation = SYSTEM_SYNC if route.file_action == SYNCS else SYSTEM_GET_SIZE
+        begin_operation(call, operation, file.descriptor, 0, CALL_STAGE)
+        return True
     if route.file_action != SEEKS:
         return _start_transfer(plane, call, route, file)
     if arguments[1] >= 0 and arguments[2] == _SEEK_SET:
@@ -89,8 +111,8 @@ def _start_pointer_reset(plane: Plane, call: Call) -> bool:
     file = _find_file(plane, call)
     if not file:
         return False
-    _create_transfer(call)
-    begin_minimum(plane, call, file, 1, RESET_STAGE)
+    create_transfer(call)
+    begin_minimum(plane, call, file.communicator, 1, RESET_STAGE)
     return True
 
 
@@ -98,14 +120,22 @@ def _start_pointer_reset(plane: Plane, call: Call) -> bool:
 def _continue_file_call(plane: Plane, call: Call, route: Route) -> bool:
     """Return whether a callback is set. If not, the call has ended or has `HANDLER_STAGE`."""
     file, stage = _find_file(plane, call), Transfer(call.scratch).stage
-    if stage == END_STAGE or not file:  # Another thread may have closed the file.
+    result = Transfer(call.scratch).values.first
+    has_failed = not file or (stage == CALL_STAGE and result < 0)  # A thread may close the file.
+    if stage == CALL_STAGE and not has_failed:
+        if route.file_action == GETS_SIZE:
+            Int64Array(call.arguments[1])[0] = result
+        elif call.binding & constants.OPEN_MPI_BINDING:  # See `objects/barriers.py`.
+            begin_minimum(plane, call, file.communicator, 1, END_STAGE)
+            return True
+    if stage >= END_STAGE or has_failed:
         _free_transfer(call)
-        call.stage = RETURN_STAGE if file else HANDLER_STAGE
+        call.stage = HANDLER_STAGE if has_failed else RETURN_STAGE
         return False
     if stage == RESET_STAGE:
         if file.pointer_address:
             Int64Array(file.pointer_address)[0] = 0
-        begin_minimum(plane, call, file, 1, END_STAGE)
+        begin_minimum(plane, call, file.communicator, 1, END_STAGE)
         return True
     if stage < SPAN_STAGE:
         has_callback = finish_system_call(call, file) or finish_access(plane, call, file)
@@ -128,12 +158,6 @@ def _get_items(call: Call, route: Route) -> Int64Array:
 
 
 @native
-def _create_transfer(call: Call) -> Transfer:
-    call.scratch, call.stage = libc.allocate_zeros(_TRANSFER_SIZE), FILE_STAGE
-    return Transfer(call.scratch)
-
-
-@native
 def _start_transfer(plane: Plane, call: Call, route: Route, file: File) -> bool:
     """A rank leaves the call to its handler only for an error that needs no communication."""
     action, items = route.file_action, _get_items(call, route)
@@ -147,7 +171,7 @@ def _start_transfer(plane: Plane, call: Call, route: Route, file: File) -> bool:
         return False
     if not 0 <= position < NO_LIMIT // file.etype.size:
         error = EINVAL
-    transfer, byte_count = _create_transfer(call), 0 if error else count * datatype.size
+    transfer, byte_count = create_transfer(call), 0 if error else count * datatype.size
     transfer.is_write, transfer.result = is_write, -error
     transfer.is_collective = action & IS_COLLECTIVE != 0 and file.rank_count > 1
     if not action & HAS_OFFSET:

@@ -6,21 +6,25 @@ So the rank can be parked and saved anywhere in a transfer, and continue in anot
 
 import zlib
 
-from tideover.mpi.data_plane.client import Call, Words
+from tideover.mpi.data_plane.client import FILE_STAGE, Call, Words
 from tideover.mpi.data_plane.constants import IN_PLACE
 from tideover.mpi.data_plane.ranges import Cursor, RangeList
 from tideover.mpi.data_plane.state import Datatype, Plane
+from tideover.native import libc
 from tideover.native.functions import native
-from tideover.native.structures import Inline, Int32Array, Int64Array, Structure
+from tideover.native.structures import Inline, Int32Array, Int64Array, Structure, get_size
 
 BYTE_HANDLE, INT64_HANDLE, _MIN_HANDLE = 0x4C00010D, 0x4C00083A, 0x58000002
-SYSTEM_READ, SYSTEM_WRITE, SYSTEM_CONTROL = 6, 7, 14  # Of `interface.abi.SystemOperation`.
+# The values of `interface.abi.SystemOperation`.
+SYSTEM_OPEN, SYSTEM_UNLINK, SYSTEM_SYNC, SYSTEM_GET_SIZE = 0, 2, 3, 4
+SYSTEM_READ, SYSTEM_WRITE, SYSTEM_CONTROL = 6, 7, 14
 # The bits of `Route.file_action`.
 READS, WRITES, IS_COLLECTIVE, HAS_OFFSET, SETS_VIEW, SEEKS = 1, 2, 4, 8, 16, 32
+SYNCS, GETS_SIZE, RUNS_STEPS = 64, 128, 256
 # The values of `Transfer.stage`, which name the callback that has run last. They are stored.
 RANGE_STAGE, PROBE_STAGE, LIST_STAGE, SIEVE_STAGE = range(4)
 SPAN_STAGE, COUNT_STAGE, MEMORY_STAGE, RANGES_STAGE, DATA_STAGE, ROUND_STAGE = range(4, 10)
-ERROR_STAGE, RESET_STAGE, END_STAGE = range(10, 13)
+ERROR_STAGE, RESET_STAGE, END_STAGE, CALL_STAGE, STEP_STAGE = range(10, 15)
 
 
 class File(Structure):
@@ -128,6 +132,26 @@ def encode_name(name: bytes) -> tuple[int, int, int]:
 
 
 _KEY, _FIRST_WORD, _SECOND_WORD = encode_name(b"Allreduce")
+_TRANSFER_SIZE = get_size(Transfer)
+
+
+@native
+def create_transfer(call: Call) -> Transfer:
+    call.scratch, call.stage = libc.allocate_zeros(_TRANSFER_SIZE), FILE_STAGE
+    return Transfer(call.scratch)
+
+
+@native
+def begin_operation(call: Call, operation: int, target: int, value: int, stage: int) -> None:
+    """Make the client's `run_system_operation` the callback.
+
+    Its result is the first of `Transfer.values`, and its one range the next two.
+    """
+    transfer, words = Transfer(call.scratch), call.callback_arguments
+    call.callback, transfer.stage = call.arguments[call.argument_count - 1], stage
+    words.first, words.second, words.third = transfer.values, operation, target
+    words.fourth, words.fifth, words.sixth = value, 0, 0
+    words.seventh, words.eighth = transfer.values + 8, 1
 
 
 @native
@@ -145,10 +169,12 @@ def begin_nested_call(
 
 
 @native
-def begin_minimum(plane: Plane, call: Call, file: File, value_count: int, stage: int) -> None:
+def begin_minimum(
+    plane: Plane, call: Call, communicator: int, value_count: int, stage: int
+) -> None:
     """Wait for all ranks, and replace the first `Transfer.values` with their minima."""
     transfer = Transfer(call.scratch)
     arguments = begin_nested_call(plane, call, _KEY, _FIRST_WORD, _SECOND_WORD, 6)
     arguments[0], arguments[1], arguments[2] = IN_PLACE, transfer.values, value_count
-    arguments[3], arguments[4], arguments[5] = INT64_HANDLE, _MIN_HANDLE, file.communicator
+    arguments[3], arguments[4], arguments[5] = INT64_HANDLE, _MIN_HANDLE, communicator
     transfer.stage = stage

@@ -123,7 +123,8 @@ def _get_call_code(name: str) -> int:
 
 
 def _list_file_rows() -> dict[str, _Row]:
-    actions = {"set_view": file_state.SETS_VIEW, "seek": file_state.SEEKS}
+    actions = {"set_view": file_state.SETS_VIEW, "seek": file_state.SEEKS, "sync": file_state.SYNCS}
+    actions |= {"get_size": file_state.GETS_SIZE, "run_steps": file_state.RUNS_STEPS}
     for name, direction in (("read", file_state.READS), ("write", file_state.WRITES)):
         for suffix, action in (("", direction), ("_at", direction | file_state.HAS_OFFSET)):
             actions[f"{name}{suffix}"] = actions[f"i{name}{suffix}"] = action

@@ -22,16 +22,19 @@ from tideover.mpi.objects.file_views import (
 from tideover.mpi.objects.groups import create_group
 from tideover.mpi.objects.infos import create_info
 from tideover.mpi.objects.steps import (
+    AGREEMENT,
     Steps,
+    SystemStep,
     agree_on_error,
     call_system,
     check_result,
     create_file_error,
     register_steps,
+    run_system_steps,
 )
 from tideover.mpi.objects.tables import Communicator, Datatype, File, FileView, Info, Tables
 from tideover.mpi.objects.type_maps import get_predefined_maps
-from tideover.mpi.objects.windows import allocate_memory, remove_window, start_progress
+from tideover.mpi.objects.windows import remove_window
 
 _ACCESS_FLAGS = {"RDONLY": os.O_RDONLY, "WRONLY": os.O_WRONLY, "RDWR": os.O_RDWR}
 _MODES = *_ACCESS_FLAGS, "CREATE", "EXCL", "APPEND", "DELETE_ON_CLOSE", "UNIQUE_OPEN", "SEQUENTIAL"
@@ -45,31 +48,30 @@ def open_file(
     """Rank 0 creates the file before the others open it."""
     check_intracommunicator(parent)
     path = _DRIVER_PREFIX.sub(b"", name)
-    modes = tuple(item for item in _MODES if mode & context.integers[f"MODE_{item}"])
+    integers = context.integers
+    modes = tuple(item for item in _MODES if mode & integers[f"MODE_{item}"])
     access_flags = [_ACCESS_FLAGS[item] for item in modes if item in _ACCESS_FLAGS]
     conflicts = {"RDONLY", "CREATE"}, {"RDONLY", "EXCL"}, {"RDWR", "SEQUENTIAL"}
     if len(access_flags) != 1 or any(pair <= set(modes) for pair in conflicts):
         raise create_file_error("AMODE", path, f"The access mode {mode} is invalid.")
     flags = access_flags[0] | os.O_CLOEXEC
-    descriptor = size = pointer_address = 0
-    if not parent.rank:
-        creation_flags = os.O_CREAT | os.O_EXCL * ("EXCL" in modes) if "CREATE" in modes else 0
-        descriptor = yield from call_system(
-            context, SystemOperation.OPEN, path, flags | creation_flags
-        )
-    check_result((yield from agree_on_error(parent.handle, descriptor)), path)
+    creation_flags = os.O_CREAT | os.O_EXCL * ("EXCL" in modes) if "CREATE" in modes else 0
+    steps = [(SystemOperation.OPEN, 0, flags | creation_flags), AGREEMENT]
     if parent.rank:
-        descriptor = yield from call_system(context, SystemOperation.OPEN, path, flags)
-    if "APPEND" in modes and descriptor >= 0:
-        size = yield from call_system(context, SystemOperation.GET_SIZE, descriptor)
-    error = yield from agree_on_error(parent.handle, min(descriptor, size))
+        steps = [AGREEMENT, (SystemOperation.OPEN, 0, flags)]
+    if context.tables.has_file_engine:  # As in ROMIO, every rank's earlier calls precede them.
+        steps = [AGREEMENT, *(steps if creation_flags else [(SystemOperation.OPEN, 0, flags)])]
+    steps += [(SystemOperation.GET_SIZE, 0, 0)] * ("APPEND" in modes) + [AGREEMENT]
+    if not parent.rank:
+        steps.append((SystemOperation.ALLOCATE, 8, 16))
+        steps += [(SystemOperation.START_PROGRESS, 0, 0)] * (len(parent.members) > 1)
+    error, results = yield from run_system_steps(context, parent.handle, steps, path)
+    descriptor = results.get(SystemOperation.OPEN, -1)
     if error and descriptor >= 0:
         yield from call_system(context, SystemOperation.CLOSE, descriptor)
     check_result(error, path)
-    if not parent.rank:
-        pointer_address = yield from allocate_memory(context, 8)
-        if len(parent.members) > 1:
-            yield from start_progress(context)
+    size = results.get(SystemOperation.GET_SIZE, 0)
+    if pointer_address := results.get(SystemOperation.ALLOCATE, 0):
         context.write_integers(pointer_address, [size], "q")
     tables, byte = context.tables, get_predefined_maps()[HANDLES["BYTE"]]
     file = File(
@@ -111,26 +113,19 @@ def set_state(file: File, state: FileState) -> None:
     file.view = FileView(state.displacement, state.etype, state.filetype)
 
 
-def _call_on_first_rank(
-    context: Context, file: File, operation: SystemOperation, target: int | bytes, value: int = 0
-) -> Steps[int]:
+def _list_steps_of_first_rank(context: Context, file: File, step: SystemStep) -> list[SystemStep]:
     """The system call follows all earlier calls of all ranks, and precedes the later ones."""
-    result = yield from agree_on_error(file.communicator, 0)
-    if not context.tables.communicators[file.communicator].rank:
-        result = yield from call_system(context, operation, target, value)
-    return (yield from agree_on_error(file.communicator, result))
+    is_first = not context.tables.communicators[file.communicator].rank
+    return [AGREEMENT, *[step] * is_first, AGREEMENT]
 
 
 @register_steps("File_close")
 def close_file(context: Context, file: File) -> Steps[int]:
-    result = yield from call_system(context, SystemOperation.CLOSE, file.descriptor)
-    result = yield from agree_on_error(file.communicator, result)
+    steps = [(SystemOperation.CLOSE, file.descriptor, 0), AGREEMENT]
     if "DELETE_ON_CLOSE" in file.modes:
-        result = (
-            yield from _call_on_first_rank(context, file, SystemOperation.UNLINK, file.path)
-        ) or result
-    if not result and file.pointer_address:
-        yield from call_system(context, SystemOperation.FREE, file.pointer_address)
+        steps += _list_steps_of_first_rank(context, file, (SystemOperation.UNLINK, 0, 0))
+    steps += [(SystemOperation.FREE, file.pointer_address, 0)] * bool(file.pointer_address)
+    result, _ = yield from run_system_steps(context, file.communicator, steps, file.path)
     file.descriptor = -1  # Another file may get its number.
     context.call.invalidate(file.handle)
     check_result(result, file.path)
@@ -183,9 +178,10 @@ def set_size(context: Context, file: File, size: int) -> Steps[None]:
     if context.call.name.endswith("preallocate"):
         yield from agree_on_error(file.communicator, 0)
         size = max(size, (yield from _read_size(context, file)))
-    result = yield from _call_on_first_rank(
-        context, file, SystemOperation.SET_SIZE, file.descriptor, size
+    steps = _list_steps_of_first_rank(
+        context, file, (SystemOperation.SET_SIZE, file.descriptor, size)
     )
+    result, _ = yield from run_system_steps(context, file.communicator, steps)
     check_result(result, file.path)
 
 

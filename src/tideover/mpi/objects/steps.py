@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 
 from tideover.mpi.calls import Callback, Invoke, Scratch
 from tideover.mpi.data_plane.constants import IN_PLACE
+from tideover.mpi.data_plane.file_steps import AGREE, IS_PENDING
 from tideover.mpi.interface.abi import HANDLES, MPICH, SystemOperation
 from tideover.mpi.interface.routines import ROUTINES
 from tideover.mpi.objects.context import (
@@ -43,6 +44,8 @@ _ERROR_NAMES = {
     **dict.fromkeys((errno.EISDIR, errno.ENOTDIR, errno.ENAMETOOLONG, errno.ELOOP), "BAD_FILE"),
 }
 _REPLAYING = "replaying"
+SystemStep = tuple[int, int, int]  # A `SystemOperation`, a target and a value.
+AGREEMENT: SystemStep = AGREE, 0, 0
 
 
 def is_replaying(context: Context) -> bool:
@@ -127,6 +130,39 @@ def call_system(
     """Return the result, or the negated errno. `target` is an integer or a path."""
     argument, data = (DATA, target + b"\0") if isinstance(target, bytes) else (target, b"")
     return (yield lambda: create_system_call(context, operation, argument, value, data=data), 1)[0]
+
+
+def run_system_steps(
+    context: Context, communicator: int, steps: Sequence[SystemStep], path: bytes = b""
+) -> Steps[tuple[int, dict[int, int]]]:
+    """Return 0 or a negated errno, and the result of each operation that has run.
+
+    OPEN and UNLINK use `path`, and GET_SIZE the descriptor from OPEN. After an error, a rank skips
+    to the next `AGREEMENT`, at which all ranks stop.
+    """
+    results: dict[int, int] = {}
+    if context.tables.has_file_engine:
+        data = pack_integers([word for step in steps for word in (*step, IS_PENDING)], "q")
+        arguments = Scratch(0), len(steps), Scratch(len(data)), context.call.arguments[-1]
+        words = yield (
+            lambda: Invoke("File_run_steps", (communicator, *arguments), data + path + b"\0"),
+            4 * len(steps),
+        )
+        pairs = zip(words[::4], words[3::4], strict=True)
+        results = {operation: result for operation, result in pairs if result != IS_PENDING}
+        return results.get(AGREE) or min(0, *results.values()), results
+    error = 0
+    for operation, target, value in steps:  # An image of an earlier release may be at any step.
+        if operation == AGREE and (error := (yield from agree_on_error(communicator, error))):
+            break
+        if operation != AGREE and not error:
+            if operation == SystemOperation.GET_SIZE:
+                target = results[SystemOperation.OPEN]
+            has_path = operation in (SystemOperation.OPEN, SystemOperation.UNLINK)
+            step = SystemOperation(operation), path if has_path else target, value
+            results[operation] = yield from call_system(context, *step)
+            error = min(results[operation], 0)
+    return error, results
 
 
 def create_file_error(class_name: str, path: bytes, problem: str) -> MpiError:
