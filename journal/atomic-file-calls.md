@@ -48,4 +48,15 @@ A filter sees only a call's registers, so each of these needs a stop in calls th
 - **The offset after an append** is the kernel's stale size plus the count, and no reply can change it. A fix must stop at `lseek(SEEK_CUR)`, and at each `read`. `SEEK_END` is exact.
 - **`..`** is resolved without a request, so it leads to the old parent after another node has moved the directory to a new one. A fix must stop at every call with a path.
 
+The stops for the first two were tried: the filter reported every `writev` and every `lseek(SEEK_CUR)`. Measured in four alternating runs on a loaded machine:
+
+| | Without the stops | With them |
+|---|---|---|
+| `writev` of two buffers, 2 KiB | 39, 41, 46, 48 µs | 210, 217, 195, 194 µs |
+| `tell` | 0.2 to 0.3 µs | 82, 91, 95, 87 µs |
+| Python's import of numpy, asyncio and unittest | 103, 106, 124, 131 ms | 164, 196, 230, 158 ms |
+
+A filter for only the number of an appending descriptor would still slow down each C++ stream that appends, and each later file that gets that number. The server does see both cases when they occur,
+so it could delay its reply until the tracer has taken over the call. That needs a channel from the server to the tracer, and for the offset it adds a stop to most appends to a shared log. It is not built.
+
 `tests/filesystem/test_atomic_calls.py` has an expected failure for each.

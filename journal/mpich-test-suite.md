@@ -17,9 +17,18 @@ The suite found RANK-304, RANK-306 and RANK-307. No failure that was rerun with 
 |---|---|---|
 | 21 | They fail under MPICH 5.0.2's `mpiexec` too. | 12 of `errors/coll`, 4 that cancel sends, `oplxor`, `longdouble`, `typename*`, `cartsuball` |
 | 9 | `docs/mpi.md` lists the refusal or the difference. | `session*`, `cmsplit_type`, `external32_derived_dtype`, `version`, `gatherlength`, `ibcastlength` |
-| 10 | An erroneous call gets no error. That is not fixed, and `docs/mpi.md` now lists it. | `*noalias*`, `reduce_local`, `truncmsg2`, `win_sync_free_*`, `win_sync_lock_fence`, `cas_type_check` (which times out first) |
-| 11 | They timed out, and were not rerun with `mpiexec` or bba3f8ca. | `ctxalloc`, `ctxsplit`, `dims5` and `infomany*` make very many calls of the supervisor, `too_many_*` expect a limit of communicators, and `scatterlength` is erroneous. |
+| 10 | An erroneous call got no error. All ten pass since [OLD-1's second fix](bugs/bug-old-1-mismatched-collectives.md). | `*noalias*`, `reduce_local`, `truncmsg2`, `win_sync_free_*`, `win_sync_lock_fence`, `cas_type_check` |
+| 11 | They timed out. The next table has them with a longer timeout. | `ctxalloc`, `ctxsplit`, `dims5` and `infomany*` make very many calls of the supervisor, `too_many_*` expect a limit of communicators, and `scatterlength` is erroneous. |
 | 2 | They did not compile. | `io/async`, `errhan/adderr` |
+
+Measured once each on three shared cores, with the start of the job:
+
+| Test | `mpiexec` | `tideover run` |
+|---|---|---|
+| `ctxalloc`, `ctxsplit` | Pass in 2 and 3 s | Pass in 94 and 101 s |
+| `dims5`, `infomany`, `infomany2` | Pass in at most 1 s | Pass in 96, 36 and 41 s |
+| `scatterlength` | Hangs, and MPICH's list marks it as failing | Stops with the diagnosis of a deadlock |
+| The five `too_many_*` | Pass in at most 1 s | They expect an error before 200,000 communicators, which the standard does not require and tideover does not give. Only `too_many_comms` was rerun, and it was still creating them after 240 s. |
 
 With Open MPI's ABI, 7 of the 11 failures also fail under its `mpiexec`, 2 are listed refusals, and 2 timed out.
 

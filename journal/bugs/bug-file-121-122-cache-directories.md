@@ -10,3 +10,9 @@
 - **Since then:** [FILE-301 and FILE-302](bug-file-301-302-home-directory.md) have narrowed both rules.
 - **Cost:** Such caches are uploaded at the finish, once for each group.
 - **Tests:** `test_files_in_named_and_linked_caches_are_stored`
+
+## Other dot links
+
+A write through any other dot link still stops the job by name, and `--job-directory` permits it. Making its target private was the first fix, and each of its two forms fails.
+If the target's files are stored at the finish, a linked `~/.aws` puts credentials into the store (FILE-301). If they are not, results written through `~/.scratch` are discarded, and other nodes miss them (FILE-302).
+Only the link's name could tell the two apart. Presenting the link as a directory has the same choice, and also hides each write from the target's own path.

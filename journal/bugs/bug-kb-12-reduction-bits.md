@@ -11,5 +11,5 @@
   | 7 | 2222222 | 2222112 |
 
   The choice is the compiler's, for each unrolled part of the loop. The linked library is never loaded, and need not be installed, so nothing tells which build applies.
-- **KB-13 stays open, and was not attempted.** Whether a product is fused is likewise the compiler's choice for one build. tideover's unfused products have the same bits on both architectures, and fusing them would change the results of stored jobs.
+- **KB-13 stays open.** The AArch64 wheel rounds one product of each part, and fuses the other with `fnmsub` or `fmadd`, as its disassembly shows. Whether it fuses, and which of the two, is likewise the compiler's choice for one build. No second build was available to compare. tideover's unfused products have the same bits on both architectures, and fusing them would change the results of stored jobs.
 - **Test:** `tests/mpi/test_library_behavior.py`, `test_sum_of_two_nans`, which is expected to fail for MPICH 4.3. KB-13 shows only in the AArch64 guest, in `tests/data_plane/test_results.py`.
