@@ -234,25 +234,32 @@ def _generate_lost_chunks(seed):
     generator, offset = random.Random(f"chunks {seed}"), seed - FIRST_CHUNK_SEED
     choose, uniform = generator.choice, generator.uniform
     scenario = generate_scenario(choose((0, FIRST_PARTIAL_FAULT_SEED, FIRST_FILE_SEED)) + offset)
-    run_seconds, selectors = scenario.step_count * scenario.step_seconds, ("owner", "coordinator")
+    run_seconds = 40 * scenario.step_seconds
     faults = [
-        Fault(uniform(0, run_seconds), "lost_chunk", choose(selectors), choose([0, 1, 5]), trigger)
-        for trigger in generator.sample((None, None, None, *TRIGGERS), choose([1, 1, 2]))
-    ]
-    faults = [
-        replace(
-            item, delay=uniform(0, 1) if item.trigger else 0.0, time=item.time * (not item.trigger)
+        Fault(
+            0.0 if trigger == "final_output" else uniform(0.3, 1) * run_seconds,
+            "lost_chunk",
+            choose(["owner", "coordinator"]),
+            choose([0, 0, 1, 5]),
+            trigger,
+            uniform(0, 1),
         )
-        for item in faults
+        for trigger in generator.choices((*TRIGGERS, *[None, "final_output"] * 3), k=choose([1, 2]))
     ]
     if generator.random() < 0.3:
-        time = uniform(0, run_seconds)
+        time = uniform(0.5, 1) * run_seconds
         faults += [Fault(time, "corrupt_store"), Fault(time, "kill", "all")]
-    settings = {"keep_count": choose([None, 3, 10, 10]), "store_interval_seconds": 2.0}
+    settings = {
+        "keep_count": choose([None, 3, 10, 10]),
+        "checkpoint_interval_seconds": 1.0,
+        "store_interval_seconds": 1.0,
+    }
     return replace(
         scenario,
         seed=seed,
+        step_count=40,
         is_open_ended=False,
+        upload_seconds=choose([0.4, 1.0]),
         settings=scenario.settings | settings,
         faults=(*scenario.faults[: choose([0, 2, 14])], *faults),
         forbidden_counts=(),
