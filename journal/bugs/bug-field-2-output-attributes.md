@@ -14,4 +14,4 @@ of every directory that it has changed, so the last one does. `failures/` gets t
 **Cost.** A change of only the time or the mode rewrites a file during the run. S3, and a file server of an earlier release, keep no attributes.
 
 **Open (KB-18).** A link to a large input or to a directory is still only named in a message. A store refuses every path with a link, so that a client of the file server cannot leave its job's directory.
-An unmounted store directory that `/etc/fstab` does not list looks like one that has no job yet.
+An unmounted store has [its own file](bug-kb-18-unmounted-store.md).

@@ -2,12 +2,14 @@
 
 from bisect import bisect
 from statistics import median
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from tests.simulation.run import run_scenario
 from tests.simulation.scenarios import Fault, Scenario
+from tideover.analysis.commits import list_unallocated_ids
 from tideover.analysis.condensing import condense_entries
 from tideover.errors import ConfigurationError
 from tideover.planner.measurement import measure_inputs
@@ -109,3 +111,39 @@ def test_slower_steps_during_copies_and_flushes_become_costs():
     }
     assert {name: values[name] for name in expected} == pytest.approx(expected, rel=0.2)
     assert "duration_seconds" not in values
+
+
+def test_checkpoints_before_the_allocation_do_not_hide_the_changed_share():
+    """KB-31."""
+    settings = {"checkpoint_interval_seconds": 4.0}
+    scenario = Scenario(
+        step_count=120,
+        time_spread=0.01,
+        transfer_seconds=2.0,
+        changed_share=0.25,
+        allocation_iteration=40,
+        settings=settings,
+    )
+    world = run_scenario(scenario)
+    records = world.store.records
+    sample = next(
+        item
+        for record in reversed(records)
+        for item in record.commits
+        if item.stage == "steps" and not item.is_final
+    )
+
+    def read_record(index):
+        """The simulator reports one size for all bundles."""
+        commits = (
+            replace(item, largest_group_bytes=0) if item.checkpoint_id in world.small_ids else item
+            for item in records[index].commits
+        )
+        return replace(records[index], commits=tuple(commits))
+
+    log = SimpleNamespace(read=read_record)
+    checkpoint_ids = list_unallocated_ids(log, sample)
+    assert len(checkpoint_ids) >= 3
+    entries = condense_entries(world.entries)
+    values = measure_inputs(records[0].job, sample, sample, entries, checkpoint_ids)
+    assert values["changed_share"] == pytest.approx(0.25, abs=0.05)

@@ -76,6 +76,14 @@ def test_a_longer_notice_shortens_the_stall(notice_seconds, wait_share, stall_se
     assert get_losses(outcome) == pytest.approx({"takeovers": stall_seconds + 2})
 
 
+def test_a_takeover_that_awaits_further_notices_keeps_its_shadow():
+    """KB-31."""
+    outcome = simulate(
+        [Loss(230, 1, 120)], changed_share=0.5, wait_share=0.5, reclaim_interval_seconds=100
+    )
+    assert get_losses(outcome) == pytest.approx({"takeovers": 2})
+
+
 @pytest.mark.parametrize(("time", "recomputed_seconds"), [(250, 50), (205, 105)])
 def test_a_sudden_loss_returns_to_the_last_commit(time, recomputed_seconds):
     assert get_losses(simulate([Loss(time, 1, None)])) == pytest.approx(

@@ -93,11 +93,26 @@ def test_spare_during_unmounted_store(job):
 
 def test_no_job_is_created_below_an_empty_mount_point(tmp_path, monkeypatch):
     (tmp_path / "fstab").write_text(f"# {tmp_path}\nserver:/runs {tmp_path}/mount nfs defaults\n")
-    monkeypatch.setattr("tideover.store.directory._FSTAB_PATH", tmp_path / "fstab")
+    monkeypatch.setattr("tideover.store.mount_points._FSTAB_PATH", tmp_path / "fstab")
     with pytest.raises(StoreError, match="not mounted"):
         open_store(str(tmp_path / "mount" / "store"), "job", create=True)
     open_store(str(tmp_path / "other"), "job", create=True)
     assert sorted(path.name for path in tmp_path.iterdir()) == ["fstab", "other"]
+
+
+def test_no_job_is_created_below_a_former_mount_point_that_fstab_lacks(tmp_path, monkeypatch):
+    """KB-18."""
+    (mounts := tmp_path / "mounts").write_text(f"server:/runs {tmp_path}/mount nfs rw 0 0\n")
+    monkeypatch.setattr("tideover.store.mount_points._MOUNTS_PATH", mounts)
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    open_store(location := str(tmp_path / "mount" / "store"), "job", create=True)
+    mounts.write_text("")
+    (tmp_path / "mount" / "store").rename(tmp_path / "unmounted")
+    with pytest.raises(StoreError, match="not mounted now"):
+        open_store(location, "job", create=True)
+    assert not any((tmp_path / "mount").iterdir())
+    (tmp_path / "mount" / "file").touch()  # A plain directory in use.
+    open_store(location, "job", create=True)
 
 
 @with_control

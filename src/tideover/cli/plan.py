@@ -127,7 +127,7 @@ def plan_job(
 
 
 def _measure_job(location: str, job: str | None, token_file: Path | None) -> dict[str, Any]:
-    from tideover.analysis.commits import find_sample_commit
+    from tideover.analysis.commits import find_sample_commit, list_unallocated_ids
     from tideover.analysis.condensing import condense_entries
     from tideover.cli.job_lookup import open_job
     from tideover.planner.measurement import measure_inputs
@@ -137,7 +137,8 @@ def _measure_job(location: str, job: str | None, token_file: Path | None) -> dic
     entries = condense_entries(iterate_events(client.store, skips_corrupt=True))
     tail = client.read_tail()
     sample = find_sample_commit(client.log, tail)
-    return measure_inputs(client.job, sample, tail.newest_commit, entries)
+    unallocated_ids = list_unallocated_ids(client.log, sample)
+    return measure_inputs(client.job, sample, tail.newest_commit, entries, unallocated_ids)
 
 
 def _print_plan(plan: "Plan", is_json: bool) -> None:

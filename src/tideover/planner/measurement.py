@@ -4,7 +4,7 @@ import bisect
 import itertools
 import math
 import statistics
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import Any
 
 from tideover.analysis.event_index import EventIndex, group_by
@@ -23,10 +23,12 @@ def measure_inputs(
     commit: Commit | None,
     newest: Commit | None,
     entries: Sequence[history.Entry],
+    unallocated_ids: Collection[str] = (),
 ) -> dict[str, Any]:
     """Return fields of `Inputs`, from the `entries`, sorted by time.
 
-    `commit` gives the size of a checkpoint, and `newest` the step count of a finished job.
+    `commit` gives the size of a checkpoint, and `newest` the step count of a finished job. The
+    checkpoints `unallocated_ids` precede the allocation of the state, and do not count.
     """
     index = EventIndex(entries)
     samples = [entry for entry in index.select(history.StepReached) if entry.step_seconds > 0]
@@ -37,7 +39,7 @@ def measure_inputs(
         )
     # From format 3 on, the final commit holds no process, so its times say nothing about others.
     ignored_id = newest.checkpoint_id if newest.is_final and newest.cut_number else None
-    losses, spans = compute_losses(index), _Spans(index, ignored_id)
+    losses, spans = compute_losses(index), _Spans(index, [ignored_id or "", *unallocated_ids])
     step_seconds, slowdowns = _measure_slowdowns(samples, spans, losses)
     copy_count = max(1, len(commit.holders[0]) - 1)
     values: dict[str, Any] = {
@@ -78,9 +80,10 @@ class _Spans:
         copy_holds: From the first capture of a stop-and-copy to a ready spare until it resumes.
     """
 
-    def __init__(self, index: EventIndex, ignored_id: str | None) -> None:
+    def __init__(self, index: EventIndex, ignored_ids: Iterable[str]) -> None:
         captures = group_by(index.select(history.Captured), lambda entry: entry.checkpoint_id)
-        captures.pop(ignored_id or "", None)
+        for ignored_id in ignored_ids:
+            captures.pop(ignored_id, None)
         commits = [item for item in index.select(history.RecordAppended) if item.kind == "commit"]
         phases = index.select(history.PhaseStarted)
         flush_times = [entry.time for entry in phases if entry.phase == "store_flush"]

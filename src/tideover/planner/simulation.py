@@ -54,6 +54,7 @@ class _Move:
         is_switch: That stall needs no checkpoint.
         preloaded_at: From when the standby has the newest commit, if it has time for that.
         shadow_at: From when the standby's shadow needs a checkpoint.
+        caught_up_at: From when a shadow that awaits further notices joins any stall.
     """
 
     group: int
@@ -67,6 +68,7 @@ class _Move:
     is_switch: bool = False
     preloaded_at: float = math.inf
     shadow_at: float = math.inf
+    caught_up_at: float = math.inf
     hold_seconds: float = 0.0
     done_at: float = math.inf
 
@@ -234,7 +236,7 @@ class Simulation:
         self._counts["rollback"] += not any(move.is_lost for move in self._moves)
         for move in self._moves:
             if not move.is_lost:
-                move.shadow_at = move.ready_at = move.done_at = math.inf
+                move.shadow_at = move.caught_up_at = move.ready_at = move.done_at = math.inf
         self._moves.append(_Move(group, known_at, now, is_lost=True))
         self._commit_at, self._is_held = math.inf, False
         self._repaired_at = {key: time for key, time in self._repaired_at.items() if time > now}
@@ -332,14 +334,21 @@ class Simulation:
     def _schedule_copy(self, move: _Move, assigned_at: float) -> None:
         now, inputs, timing = self._now, self._inputs, self._timing
         switch = None if self._is_held else timing.plan_switch(move.safe_until - now)
-        move.is_switch = switch is not None and not timing.awaits_notices
+        has_shadow = switch is not None and switch.shadow_delay_seconds < math.inf
+        # Frequent notices overlap, and a shadow seldom gets its checkpoint beside another move.
+        has_shadow &= len(self._moves) == 1
+        move.is_switch = has_shadow or (switch is not None and not timing.awaits_notices)
         move.preloaded_at = now + timing.transfer_seconds if switch else math.inf
-        if switch and timing.awaits_notices:
+        if switch and not move.is_switch:
             move.ready_at = move.safe_until
             return
         if switch:
             move.shadow_at = now + switch.shadow_delay_seconds
             move.ready_at, move.hold_seconds = now + switch.delay_seconds, switch.stall_seconds
+            if timing.awaits_notices:
+                seconds = takeover_policy.PRECOPY_SLACK_FACTOR * switch.stall_seconds
+                move.caught_up_at = move.ready_at
+                move.ready_at = max(move.ready_at, move.safe_until - seconds)
             return
         # Once the source is gone, the replacement fetches without waiting for the hold.
         fetched_at = min(now, max(assigned_at, move.deadline)) + timing.transfer_seconds
@@ -365,7 +374,11 @@ class Simulation:
             self._start_checkpoint("takeovers", is_hold=True)
             self._commit_at += self._timing.transfer_seconds
         for move in self._moves if self._timing.awaits_notices else ():
-            if move.preloaded_at < move.done_at == math.inf and move.assigned_at is not None:
+            if move.done_at < math.inf or move.assigned_at is None:
+                continue
+            if move.caught_up_at <= now and not self._is_held:
+                move.ready_at, move.done_at = now, now + move.hold_seconds
+            elif move.preloaded_at < math.inf and (self._is_held or not move.is_switch):
                 move.ready_at = now
                 move.done_at = now + self._timing.compute_shared_stall(
                     move.preloaded_at - now, len(self._moves)

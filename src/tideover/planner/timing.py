@@ -12,6 +12,8 @@ from tideover.protocol.parameters import Parameters
 # The measured shares of a capped link, and of a flush's allowance, that transfers reach.
 LINK_EFFICIENCY = 0.98
 FLUSH_EFFICIENCY = 0.94
+# The messages and connections of a switch between machines. See journal/machine-lab.md.
+MIN_SWITCH_SECONDS = 0.4
 
 
 class Switch(NamedTuple):
@@ -104,7 +106,9 @@ class Timing:
         return Switch(
             preload_seconds,
             preload_seconds + first_lag_seconds + replay_seconds,
-            max(lag_seconds, inputs.pause_seconds) + inputs.restore_seconds,
+            max(
+                max(lag_seconds, inputs.pause_seconds) + inputs.restore_seconds, MIN_SWITCH_SECONDS
+            ),
         )
 
     def compute_shared_stall(self, preload_seconds_left: float, warned_count: int) -> float:

@@ -32,6 +32,7 @@ from tideover.store.keys import (
     normalize_prefix,
     validate_key,
 )
+from tideover.store.mount_points import describe_missing_mount, remember_mount_point
 from tideover.store.output_access import (
     OUTPUT_DIRECTORY_NAME,
     UMASK_KEY,
@@ -55,7 +56,6 @@ from tideover.store.staging import (
 )
 from tideover.support.libc import read_birth_time
 
-_FSTAB_PATH = Path("/etc/fstab")
 _READ_SIZE = 4 << 20
 _MAX_ATTEMPT_COUNT = 100
 _MAX_OPEN_FILE_COUNT = 16  # Of one call of `stage_files`.
@@ -83,12 +83,10 @@ class DirectoryStore(Store):
     def create_root(self) -> None:
         """Create the root directory if it is missing. No other method does."""
         with translate_os_errors("create the store directory", self.root):
-            if not self.root.is_dir() and (mount_point := _find_missing_mount(self.root)):
-                raise MissingRootError(
-                    f"the store directory {self.root} is below {mount_point}, which {_FSTAB_PATH} "
-                    "lists and which is not mounted"
-                )
+            if not self.root.is_dir() and (text := describe_missing_mount(self.root)):
+                raise MissingRootError(f"the store directory {self.root} is below {text}")
             create_directory(self.root)
+        remember_mount_point(self.root)
 
     def check_access(self) -> None:
         with self.create_staged_file() as file, translate_os_errors("link", file.path):
@@ -632,20 +630,6 @@ def get_file_identity(file: FileIO) -> str:
     """Return the inode number and the birth time, since a copy may reuse the number."""
     birth_ns = read_birth_time(b"/proc/self/fd/%d" % file.fileno())
     return f"{os.fstat(file.fileno()).st_ino:x}-{birth_ns:x}"
-
-
-def _find_missing_mount(path: Path) -> Path | None:
-    """Return a configured mount point above `path` that has no file system."""
-
-    def read_mount_points(table_path: Path) -> set[Path]:
-        rows = (line.split() for line in os.fsdecode(table_path.read_bytes()).splitlines())
-        return {Path(row[1].replace("\\040", " ")) for row in rows if row[1:] and row[0][0] != "#"}
-
-    parents = set(path.resolve().parents[:-1])
-    with suppress(OSError):
-        configured = read_mount_points(_FSTAB_PATH) & parents
-        return min(configured - read_mount_points(Path("/proc/self/mounts")), default=None)
-    return None
 
 
 def _remove_if_empty(directory: Path) -> bool:
