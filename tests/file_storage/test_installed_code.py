@@ -18,7 +18,7 @@ MODULE_COUNT = 20
 def contents(job, monkeypatch):
     """The files of an environment, by path."""
     monkeypatch.setattr(view, "is_private_path", lambda path, settings: b"__pycache__" in path)
-    monkeypatch.setattr(view, "RECORDING_DELAY_SECONDS", 3600)
+    monkeypatch.setattr(view, "RECORDING_DELAY_SECONDS", 0)
     root = job.directory / "environment"
     contents = {root / "lib/libsolver.so.1": LARGE_DATA[: 3 * MIB], root / "lib/liba.so": b"ELF a"}
     for index in range(MODULE_COUNT):
@@ -28,7 +28,6 @@ def contents(job, monkeypatch):
     for path, data in contents.items():
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(data)
-    del contents[root / "package/part1/__init__.py"]  # Python reads its bytecode instead.
     return {bytes(path): data for path, data in contents.items()}
 
 
@@ -76,21 +75,23 @@ async def test_later_groups_make_few_requests(job, contents, monkeypatch):
 
     monkeypatch.setattr(job.observed_store, "_store", CountingStore())
 
-    assert await read_files(job.groups[1], contents) == contents
-    await job.groups[1].host.finish_recording()
+    for path in contents:
+        await job.groups[1].host.get_status(path)
+    assert await read_files(job.groups[1], contents) == contents  # It lets no other task run.
+    await wait_for_records(job.groups[1])
 
-    assert not job.groups[1].host._records.unrecorded_spans
     assert +counts == {"list_keys": 1}
 
 
 @pytest.mark.parametrize("name", ["lib/liba.so", "package/part7/__init__.py"])
 @pytest.mark.parametrize("is_stored", [False, True])
-async def test_group_never_reads_another_version(job, contents, name, is_stored):
+async def test_group_never_reads_another_version(job, contents, name, is_stored, monkeypatch):
     """The change keeps the size and the time, and may precede the record of the file's span."""
     await job.start(group_count=registry.MAX_UNCOORDINATED_GROUP_COUNT + 1)
     path = job.directory / "environment" / name
     path.write_bytes(data := b"the first version")
-    reader = job.groups[0 if is_stored else 1]
+    reader = job.groups[0]
+    monkeypatch.setattr(view, "RECORDING_DELAY_SECONDS", 0 if is_stored else 3600)
     assert await reader.host.read(bytes(path), 0, 100) == data
     if is_stored:
         await wait_for_records(reader)
@@ -106,17 +107,18 @@ async def test_group_never_reads_another_version(job, contents, name, is_stored)
         read.cancel()
 
 
-@pytest.mark.parametrize("is_changed_early", [False, True])
-async def test_finished_job_finds_a_changed_module(job, contents, is_changed_early):
-    await job.start(group_count=registry.MAX_UNCOORDINATED_GROUP_COUNT + 1)
+@pytest.mark.parametrize("is_finished_early", [False, True])
+async def test_finished_job_finds_a_changed_module(job, contents, is_finished_early, monkeypatch):
+    """The change precedes the record of the file's span."""
+    monkeypatch.setattr(view, "RECORDING_DELAY_SECONDS", 3600 * is_finished_early)
+    monkeypatch.setattr(view, "SPAN_TIMEOUT_SECONDS", 3600)
+    group = await job.start()
     path = job.directory / "environment/package/part7/__init__.py"
     for parent in path.parents:  # As the kernel does.
-        await job.groups[1].host.get_status(bytes(parent))
-    await read_files(job.groups[1], [bytes(path)])
-    if not is_changed_early:
-        await job.take_checkpoint()
+        await group.host.get_status(bytes(parent))
+    await read_files(group, [bytes(path)])
     overwrite_keeping_mtime(path, 0)
-    await job.take_checkpoint()
+    await (job.take_checkpoint() if is_finished_early else wait_for_records(group))
 
     assert not job.failures
     assert list_changed_inputs(job.store, job.log.read_job(), "1-0-1") == [str(path)]

@@ -3,7 +3,7 @@
 import msgspec
 
 from tideover.checkpoint.piece import PieceLabel
-from tideover.filesystem.inputs.records import InboxFile, InputEntry
+from tideover.filesystem.inputs.records import InboxFile, InputEntry, InputSpan
 from tideover.filesystem.references import FileReference
 from tideover.protocol.identifiers import Epoch
 from tideover.protocol.messages import WaitCause
@@ -245,6 +245,13 @@ class RecordSpans(Message, frozen=True):
     spans: list[tuple[GetSpan, tuple[bytes, ...]]]
 
 
+class RecordLastSpans(Message, frozen=True):
+    """The reply is empty. The ranks have exited, and `spans` may have no record of their own."""
+
+    scope: int
+    spans: dict[str, InputSpan]
+
+
 class HashInputs(Message, frozen=True):
     """The reply is empty, and means that every input of the launch has its digests."""
 
@@ -280,6 +287,7 @@ StoreRequest = (
     | GetSpan
     | FindSpans
     | RecordSpans
+    | RecordLastSpans
     | ListInbox
     | GetInboxFile
     | GetInboxEntry

@@ -144,6 +144,8 @@ class StoreRequests:
                 return msgspec.msgpack.encode(self._get_registry(scope).filter_span_names(names))
             case messages.RecordSpans(scope, spans) if not self._is_shadow:
                 self._get_registry(scope).record_spans(spans)
+            case messages.RecordLastSpans(scope, last_spans):
+                self._get_registry(scope).record_last_spans(last_spans)
             case messages.ListInbox():
                 return msgspec.msgpack.encode(list_inbox(context.store, self._settings))
             case messages.GetInboxFile(scope, path, known):

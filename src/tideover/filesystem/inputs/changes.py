@@ -89,6 +89,10 @@ def _read_used_inputs(store: Store, job: JobDescription, output_id: str) -> list
     prefix = f"{root}/{max(scopes, key=int)}"
     keys = set(store.list_keys(prefix))
     found_paths, replaced_paths = _list_found_paths(store, job, output_id)
+    last_spans: dict[str, InputSpan] = {}
+    last_keys = [key for key in keys if key.startswith(f"{prefix}/last-spans/")]
+    for record in map_in_threads(lambda key: read_record(store, key), last_keys):
+        last_spans |= msgspec.msgpack.decode(record or b"", type=dict[str, InputSpan])
 
     def find_use(item: tuple[bytes, InputEntry]) -> _UsedInput | None:
         path, entry = item
@@ -97,8 +101,10 @@ def _read_used_inputs(store: Store, job: JobDescription, output_id: str) -> list
             return _UsedInput(path, entry, {}) if is_used else None
         digests = {}
         for index in range(-(-entry.size // SPAN_BYTES)):
-            if (key := f"{prefix}/spans/{get_span_name(path, entry, index)}") in keys:
+            span = last_spans.get(name := get_span_name(path, entry, index))
+            if not span and (key := f"{prefix}/spans/{name}") in keys:
                 span = msgspec.msgpack.decode(read_record(store, key) or b"", type=InputSpan)
+            if span:
                 digests[index] = compute_digest(b"".join(span.digests))
         return _UsedInput(path, entry, digests) if digests else None
 

@@ -27,10 +27,14 @@ def is_bytecode_path(path: bytes) -> bool:
     return BYTECODE_DIRECTORY_NAME in path.split(b"/")
 
 
+def _is_code_name(name: bytes) -> bool:
+    return name.endswith((b".py", b".pyc")) or _LIBRARY_NAME.fullmatch(name) is not None
+
+
 def is_installed_code(path: bytes, *, is_shared: bool) -> bool:
     """Return whether `path` is a library or a module, and not one of the launch directory's own."""
-    is_code = path.endswith((b".py", b".pyc")) or _LIBRARY_NAME.fullmatch(path) is not None
-    return is_code and (not is_shared or any(name in _SITE_NAMES for name in path.split(b"/")))
+    is_own = is_shared and not any(name in _SITE_NAMES for name in path.split(b"/"))
+    return _is_code_name(path) and not is_own
 
 
 def scan_code_tree(
@@ -60,12 +64,5 @@ def scan_code_tree(
             directories[child] = parent.subdirectories[name]
             entry_count += len(directories[child].entries)
             pending.append(child)
-    hash_smallest_files(directories, _is_likely_loaded, keeps_block_digests=True)
+    hash_smallest_files(directories, _is_code_name, keeps_block_digests=True)
     return directories[path]
-
-
-def _is_likely_loaded(directory: InputDirectory, name: bytes) -> bool:
-    """Python does not read the source of a module whose bytecode it has."""
-    if name.endswith(b".py"):
-        return BYTECODE_DIRECTORY_NAME not in directory.entries
-    return _LIBRARY_NAME.fullmatch(name) is not None

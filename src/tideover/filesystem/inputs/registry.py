@@ -179,6 +179,9 @@ class InputRegistry:
         with ThreadPoolExecutor(RECORDING_THREAD_COUNT, "tideover-inputs") as executor:
             list(executor.map(lambda item: record_span(*item), spans))
 
+    def record_last_spans(self, spans: dict[str, InputSpan]) -> None:
+        put_record(self._store, f"{self._prefix}/last-spans/{self._settings.group}", spans)
+
     def find_span(self, path: bytes, entry: InputEntry, index: int) -> InputSpan | None:
         """Return the record of a span if the job has read it. Create none."""
         data = read_record(self._store, f"{self._prefix}/spans/{get_span_name(path, entry, index)}")

@@ -196,16 +196,16 @@ def _record_hard_links(directories: dict[bytes, InputDirectory]) -> None:
 
 def hash_smallest_files(
     directories: dict[bytes, InputDirectory],
-    is_selected: Callable[[InputDirectory, bytes], bool] = lambda directory, name: True,
+    is_selected: Callable[[bytes], bool] = bool,
     *,
     keeps_block_digests: bool = False,
 ) -> None:
-    """With its digests, a file may be replaced by any copy."""
+    """With its digests, a file may be replaced by any copy. `is_selected` gets its name."""
     files = sorted(
         (entry.size, path, name)
         for path, directory in directories.items()
         for name, entry in directory.entries.items()
-        if entry.is_readable and entry.size and is_selected(directory, name)
+        if entry.is_readable and entry.size and is_selected(name)
     )[:MAX_HASHED_FILE_COUNT]
     totals = itertools.accumulate(size for size, _, _ in files)
     files = files[: sum(total <= MAX_HASHED_BYTES for total in totals)]

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import itertools
 import os
 import stat
 from collections.abc import Callable, Iterable
@@ -48,10 +49,10 @@ CACHED_BLOCK_COUNT = 16
 MAX_PROBLEM_COUNT = 5
 # After this time, a span whose digest is in the index is read first and recorded later.
 SPAN_TIMEOUT_SECONDS = 2.0
-# In a large job, each later group leaves its spans to the earlier ones for so long.
-RECORDING_DELAY_SECONDS, RECORDING_DELAY_SECONDS_PER_GROUP = 2.0, 0.05
-MAX_UNLISTED_SPAN_COUNT = 2
-FINAL_RECORDING_TIMEOUT_SECONDS = 10.0
+# Spans are recorded after the start's own requests. In a large job the later groups wait again,
+# since the first one has probably read the same code.
+RECORDING_DELAY_SECONDS, RECORDING_DELAY_SECONDS_PER_GROUP = 3.0, 0.05
+MAX_RECORDED_SPAN_COUNT, MAX_UNLISTED_SPAN_COUNT = 64, 2
 
 _ROOT_ENTRY = InputEntry(stat.S_IFDIR | 0o755, 4096, 0)
 _EMPTY_DIRECTORY = InputDirectory({})
@@ -93,7 +94,6 @@ class HostView:
         self._span_reads: SharedCalls[_SpanKey, InputSpan] = SharedCalls()
         self._block_calls: SharedCalls[bytes, bytes] = SharedCalls()
         self._recording: asyncio.Task[None] | None = None
-        self._is_finishing = asyncio.Event()
         self._reported_paths: set[bytes] = set()
         self._new_files = NewFileWatch(self._report_new_file)
 
@@ -128,11 +128,12 @@ class HostView:
         return msgspec.msgpack.encode(self._records)
 
     async def finish_recording(self) -> None:
-        """Wait until the store has the spans that the ranks have read, or for a timeout."""
-        self._is_finishing.set()
-        if self._recording is not None:
-            await asyncio.wait([self._recording], timeout=FINAL_RECORDING_TIMEOUT_SECONDS)
-        self._is_finishing.clear()
+        """Store the digests of the unrecorded spans at once, for `list_changed_inputs`."""
+        spans = self._records.spans
+        if last := {name: spans[name] for name in self._records.unrecorded_spans if name in spans}:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(SPAN_TIMEOUT_SECONDS):
+                    await self._call_agent(messages.RecordLastSpans(self.scope, last))
 
     async def load_directory(self, path: bytes) -> None:
         """Fetch the record of `path` for the next two methods, which cannot give way to a freeze.
@@ -304,29 +305,34 @@ class HostView:
     async def _record_spans(self) -> None:
         unrecorded, spans = self._records.unrecorded_spans, self._records.spans
         while unrecorded:
-            names = await self._wait_for_other_groups()
-            if not names:
-                names = list(unrecorded)
+            if all(map(self._is_recorded_after_use, unrecorded.values())):
+                await asyncio.sleep(RECORDING_DELAY_SECONDS)
+                if await self._wait_for_other_groups():
+                    continue
+            pending = iter(list(unrecorded))
+            while names := list(itertools.islice(pending, MAX_RECORDED_SPAN_COUNT)):
                 digests = [spans[name].digests if name in spans else () for name in names]
                 requests = [self._create_span_request(unrecorded[name]) for name in names]
                 items = list(zip(requests, digests, strict=True))
                 await self._call_agent(messages.RecordSpans(self.scope, items))
-            for name in names:
-                del unrecorded[name]
+                for name in names:
+                    del unrecorded[name]
         self._recording = None
 
-    async def _wait_for_other_groups(self) -> list[str]:
-        """Return the unrecorded spans that others have recorded, since all load the same code."""
+    async def _wait_for_other_groups(self) -> bool:
+        """Drop the unrecorded spans that others have recorded, and return whether there was any."""
         settings, unrecorded = self._settings, self._records.unrecorded_spans
         if self._is_first_group or settings.group_count <= MAX_UNCOORDINATED_GROUP_COUNT:
-            return []
-        seconds = RECORDING_DELAY_SECONDS + RECORDING_DELAY_SECONDS_PER_GROUP * settings.group
-        with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(self._is_finishing.wait(), seconds)
+            return False
+        await asyncio.sleep(
+            RECORDING_DELAY_SECONDS + RECORDING_DELAY_SECONDS_PER_GROUP * settings.group
+        )
         if len(unrecorded) <= MAX_UNLISTED_SPAN_COUNT:
-            return []
+            return False
         data = await self._call_agent(messages.FindSpans(self.scope, list(unrecorded)))
-        return msgspec.msgpack.decode(data, type=list[str])
+        for name in (names := msgspec.msgpack.decode(data, type=list[str])):
+            del unrecorded[name]
+        return bool(names)
 
     def _create_span_request(self, key: _SpanKey) -> messages.GetSpan:
         size = key[1].size
