@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+import itertools
 import os
 import shutil
 import sys
@@ -119,4 +120,13 @@ def test_node_stops_hashing_once_another_has_created_the_record(machine, store, 
     monkeypatch.setattr(software.zlib, "compress", None)  # It encodes no record of its own.
     monkeypatch.setattr(software, "_compute_digest", lambda path: store.put(key, record) or b"own")
     with pytest.raises(ConfigurationError, match=r"local\.py' was edited"):
+        machine.join()
+
+
+def test_walk_of_a_cold_disk_finds_the_same_files(machine, monkeypatch):
+    monkeypatch.setattr(software, "_count_read_sectors", itertools.count(step=1 << 20).__next__)
+    machine.join()
+    (machine.prefix / "first/second").mkdir(parents=True)
+    (machine.prefix / "first/second/added.py").touch()
+    with pytest.raises(ConfigurationError, match=r"added\.py' was edited"):
         machine.join()

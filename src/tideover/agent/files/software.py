@@ -7,6 +7,7 @@ The installers' databases describe most files. The others were edited or added b
 import contextlib
 import itertools
 import os
+import resource
 import sys
 import time
 import zlib
@@ -36,7 +37,8 @@ HASHED_LIMITS = (4 << 30, 50_000)
 # Every node hashes the newest of those, and the rest only if their mtimes differ.
 REHASHED_LIMITS = (128 << 20, 3000)
 # A new machine's disk is cold, so the check mostly waits for single reads.
-THREAD_COUNT = 8
+THREAD_COUNT, DIRECTORY_BATCH_COUNT = 8, 256
+_MIN_COLD_SECTOR_COUNT = 4  # For each directory, whose own block has 8.
 # A node that hashes for the record looks this often whether a faster one has created it.
 RECORD_POLL_SECONDS = 1.5
 # These describe the machine, or are generated anew for each one.
@@ -165,13 +167,21 @@ def _list_local_files(
                         files.append((os.fsencode(entry.path), file))
         return subdirectories, files
 
+    is_cold = False  # With cached inodes, threads would mostly pass the GIL to each other.
     with ThreadPoolExecutor(THREAD_COUNT) as executor:
-        while directories:
-            results = list(executor.map(scan_directory, directories))
-            directories = [path for subdirectories, _ in results for path in subdirectories]
-            yield from (item for _, files in results for item in files)
+        while batch := directories[-DIRECTORY_BATCH_COUNT:]:
+            del directories[-len(batch) :]
+            sector_count = _count_read_sectors()
+            for subdirectories, files in (executor.map if is_cold else map)(scan_directory, batch):
+                directories += subdirectories
+                yield from files
+            is_cold = _count_read_sectors() - sector_count >= _MIN_COLD_SECTOR_COUNT * len(batch)
     for path in installation.list_removed_files():
         yield os.fsencode(path), LocalFile(-1, 0)
+
+
+def _count_read_sectors() -> int:
+    return resource.getrusage(resource.RUSAGE_SELF).ru_inblock
 
 
 def _select_newest_files(
