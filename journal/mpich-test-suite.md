@@ -28,7 +28,7 @@ Measured once each on three shared cores, with the start of the job:
 | `ctxalloc`, `ctxsplit` | Pass in 2 and 3 s | Pass in 94 and 101 s |
 | `dims5`, `infomany`, `infomany2` | Pass in at most 1 s | Pass in 96, 36 and 41 s |
 | `scatterlength` | Hangs, and MPICH's list marks it as failing | Stops with the diagnosis of a deadlock |
-| The five `too_many_*` | Pass in at most 1 s | They expect an error before 200,000 communicators, which the standard does not require and tideover does not give. Only `too_many_comms` was rerun, and it was still creating them after 240 s. |
+| The five `too_many_*` | Pass in at most 1 s | They expect an error before 200,000 communicators, which the standard does not require and tideover does not give. Only `too_many_comms` was rerun, and it failed after creating all of them in 177 s. |
 
 With Open MPI's ABI, 7 of the 11 failures also fail under its `mpiexec`, 2 are listed refusals, and 2 timed out.
 
