@@ -12,7 +12,7 @@ import sys
 import time
 import zlib
 from collections.abc import Iterable, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -38,6 +38,7 @@ HASHED_LIMITS = (4 << 30, 50_000)
 REHASHED_LIMITS = (128 << 20, 3000)
 # A new machine's disk is cold, so the check mostly waits for single reads.
 THREAD_COUNT, DIRECTORY_BATCH_COUNT = 8, 256
+_MIN_EARLY_BYTES = 1 << 20
 _MIN_COLD_SECTOR_COUNT = 4  # For each directory, whose own block has 8.
 # A node that hashes for the record looks this often whether a faster one has created it.
 RECORD_POLL_SECONDS = 1.5
@@ -72,24 +73,38 @@ def check_software(store: Store, job_id: str, hidden_paths: Iterable[str], is_ne
     If the job `is_new`, it has saved nothing, and this machine's software replaces the record.
     """
     installation, key = read_installation(), f"{get_record_prefix(job_id)}/software"
-    files = dict(_list_local_files(installation, _SKIPPED_PATHS.union(hidden_paths)))
+    files: dict[bytes, LocalFile] = {}
+    executor = ThreadPoolExecutor(THREAD_COUNT)
+    digests: dict[bytes, Future[bytes]] = {}
 
     def encode_software() -> bytes:
         paths = _select_newest_files(files, *HASHED_LIMITS)
+        for path in digests.keys() - paths:
+            digests.pop(path).cancel()
+        for path in paths:
+            digests[path] = digests.get(path) or executor.submit(_compute_digest, path)
         poll_time = time.monotonic() + RECORD_POLL_SECONDS
-        with ThreadPoolExecutor(THREAD_COUNT) as executor:
-            for path, digest in zip(paths, executor.map(_compute_digest, paths), strict=True):
-                files[path].digest = digest
-                if not is_new and time.monotonic() >= poll_time:
-                    if record := read_record(store, key):
-                        executor.shutdown(cancel_futures=True)
-                        return msgspec.msgpack.decode(record, type=bytes)
-                    poll_time = time.monotonic() + RECORD_POLL_SECONDS
+        for path in paths:
+            files[path].digest = digests[path].result()
+            if not is_new and time.monotonic() >= poll_time:
+                if record := read_record(store, key):
+                    return msgspec.msgpack.decode(record, type=bytes)
+                poll_time = time.monotonic() + RECORD_POLL_SECONDS
         return zlib.compress(msgspec.msgpack.encode(Software(installation.packages, files)), 1)
 
-    if is_new:
-        put_record(store, key, encode_software())
-    data = msgspec.msgpack.decode(read_or_create_record(store, key, encode_software))
+    # A node that may create the record hashes the large files during the walk.
+    remaining_bytes = HASHED_LIMITS[0] if is_new or store.get_size(key) is None else 0
+    try:
+        for path, file in _list_local_files(installation, _SKIPPED_PATHS.union(hidden_paths)):
+            files[path] = file
+            if _MIN_EARLY_BYTES <= file.size <= remaining_bytes:
+                remaining_bytes -= file.size
+                digests[path] = executor.submit(_compute_digest, path)
+        if is_new:
+            put_record(store, key, encode_software())
+        data = msgspec.msgpack.decode(read_or_create_record(store, key, encode_software))
+    finally:
+        executor.shutdown(cancel_futures=True)
     first = msgspec.msgpack.decode(zlib.decompress(data), type=Software)
     differences = _compare_packages(first.packages, installation.packages) or _compare_files(
         first.files, files
