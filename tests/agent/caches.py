@@ -16,6 +16,7 @@ from tideover.agent.cache.bundles import Bundle, BundleCache
 from tideover.agent.cache.page_index import list_slots
 from tideover.agent.cache.page_store import create_scratch
 from tideover.agent.cache.peer_sender import send_pieces
+from tideover.agent.cache.send_control import SendControl
 from tideover.agent.cache.transfers import Transfers
 from tideover.checkpoint.pages import ABSENT, MAGIC, PAGE_BYTES, ZERO_DIGEST, ZERO_PAGE
 from tideover.checkpoint.piece import PieceLabel, PieceWriter, compute_piece_bound
@@ -43,6 +44,7 @@ def create_context(directory, memory_budget_bytes=1 << 30):
     context.outbound, context.inbound = TokenBucket(None), TokenBucket(None)
     context.submit, context.save_events = context.events.append, AsyncMock()
     context.cache = BundleCache(BufferPool(memory_budget_bytes, str(directory)), context.submit)
+    context.send_control = SendControl(context.cache.cores, context.tasks)
     context.settings.parameters = Mock(heartbeat_seconds=0, replica_count=2)
     context.settings.memory_share = 1.0
     return context

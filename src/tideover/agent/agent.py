@@ -398,6 +398,7 @@ class Agent:
             capture_seconds=max((item.cuts.pause_seconds for item in instances), default=0),
             transfer_seconds=self._transfers.transfer_seconds,
             upload_seconds=self._transfers.upload_seconds,
+            fetch_times=self._transfers.project_fetch_times(),
             free_memory_bytes=self._resources.free_bytes,
             used_memory_bytes=self._resources.used_bytes,
             is_preparing=self._resources.is_preparing,
@@ -424,6 +425,8 @@ class Agent:
         failure_count = max(self._context.store_failure_counts.values(), default=None)
         uses_cpu = self._resources.activity.is_computing(time.monotonic())
         samples = self._ranks.sample(uses_cpu or failure_count is not None)
+        is_stopped = all(sample.is_stopped for sample in samples)
+        self._context.send_control.is_urgent = is_stopped or agent.is_departing
         self._submit(events.Sampled(samples, measurements, failure_count))
 
     async def _publish_status_periodically(self) -> None:

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from typing import Any, Protocol, TypeVar
 
 from tideover.agent.cache.bundles import BundleCache
+from tideover.agent.cache.send_control import SendControl
 from tideover.agent.files.settings import create_server_settings
 from tideover.agent.settings import NodeSettings
 from tideover.connections.network import Network
@@ -77,6 +78,11 @@ class NodeContext:
     store_failure_counts: dict[object, int] = field(default_factory=dict, init=False)
     store_rejection: str = field(default="", init=False)
     _store_problem_at: float = field(default=-math.inf, init=False)
+
+    @functools.cached_property
+    def send_control(self) -> SendControl:
+        """Controls the streams on which this node sends bundles."""
+        return SendControl(self.cache.cores, self.tasks)
 
     @functools.cached_property
     def server_settings(self) -> FileServerSettings:

@@ -1,5 +1,6 @@
 """Projects the end of a fetch, from which the coordinator decides on a hedge."""
 
+import threading
 from collections import deque
 
 MIN_RATE_SECONDS, MAX_RATE_SECONDS = 1.0, 4.0
@@ -9,18 +10,24 @@ class FetchMeter:
     """Times are monotonic, in seconds.
 
     Attributes:
-        received_counts: The number of pages that has arrived, by stream.
+        saved_bytes: What compression has kept off the link.
     """
 
     def __init__(self, page_count: int, now: float) -> None:
-        self.received_counts: dict[object, int] = {}
-        self._page_count = page_count
+        self.saved_bytes = 0
+        self._remaining_count = page_count
+        self._lock = threading.Lock()
         self._samples = deque([(now, page_count)])
+
+    def add_pages(self, page_count: int, saved_bytes: int) -> None:
+        """Count pages that have arrived. Any thread may call this."""
+        with self._lock:
+            self._remaining_count -= page_count
+            self.saved_bytes += saved_bytes
 
     def project_seconds(self, now: float) -> float | None:
         """Return the remaining time at the recent rate, or None if no pages are arriving."""
-        samples = self._samples
-        remaining_count = self._page_count - sum(self.received_counts.copy().values())
+        samples, remaining_count = self._samples, self._remaining_count
         samples.append((now, remaining_count))
         while now - samples[1][0] > MAX_RATE_SECONDS:
             samples.popleft()

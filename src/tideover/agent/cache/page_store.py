@@ -34,7 +34,7 @@ from tideover.agent.cache.page_index import (
     list_slots,
 )
 from tideover.errors import CorruptDataError
-from tideover.paging.kernel import store_io
+from tideover.paging.kernel import page_streams, store_io
 from tideover.paging.slots import DISK_SLOT, MIN_PACKED, MISSING, PAGE_BYTES, SLOT_MASK
 from tideover.support.alignment import round_up
 from tideover.support.libc import create_memory_file, get_address
@@ -55,6 +55,16 @@ def create_scratch(page_count: int = store_io.SCRATCH_PAGES) -> memoryview:
     """Return a buffer that is aligned for direct I/O."""
     memory = np.empty((page_count + 1) * PAGE_BYTES, np.uint8)  # A new mapping would fault.
     return memory[-memory.ctypes.data % PAGE_BYTES :][: page_count * PAGE_BYTES].data
+
+
+def create_stream(connection: socket.socket) -> page_streams.Stream:
+    """Return the state of one thread's `send_pages` or `receive_pages`, without compression."""
+    stream = page_streams.Stream.create()
+    buffers = create_scratch(), create_scratch(page_streams.FRAME_BUFFER_BYTES // PAGE_BYTES + 1)
+    vars(stream)["_buffers"] = buffers
+    stream.scratch, stream.buffer = map(get_address, buffers)
+    stream.descriptor, stream.min_backlog_bytes = connection.fileno(), -1
+    return stream
 
 
 def _list_addresses(buffer: memoryview, page_count: int) -> Locations:
@@ -295,22 +305,20 @@ class PageStore:
                 self.index.move_pages(ids[is_invalid], locations[is_invalid], missing)
         return not invalid_count
 
-    def send_pages(
-        self, connection: socket.socket, locations: Locations, scratch: memoryview
-    ) -> None:
+    def send_pages(self, stream: page_streams.Stream, locations: Locations) -> None:
         """The socket reads `locations` until the peer has received them."""
-        arguments = (connection.fileno(), locations, len(locations), get_address(scratch))
-        if error := -call_native(store_io.send_pages, self._files, *arguments):
+        arguments = (stream, locations, len(locations))
+        if error := -call_native(page_streams.send_pages, self._files, *arguments):
             self.check_size()
             raise OSError(error, os.strerror(error))
 
     def receive_pages(
-        self, connection: socket.socket, slots: Locations, digests: Digests, scratch: memoryview
+        self, stream: page_streams.Stream, slots: Locations, digests: Digests
     ) -> None:
         """Fill `slots`. Raise `CorruptDataError` unless the pages have `digests`."""
-        arguments = (connection.fileno(), slots, digests, len(slots), get_address(scratch))
-        result = call_native(store_io.receive_pages, self._files, *arguments)
-        if result == store_io.RECEIVED_CORRUPT:
+        arguments = (stream, slots, digests, len(slots))
+        result = call_native(page_streams.receive_pages, self._files, *arguments)
+        if result == page_streams.RECEIVED_CORRUPT:
             raise CorruptDataError("a page has a wrong digest")
         if result:
             with convert_write_errors() if result > 0 else contextlib.nullcontext():

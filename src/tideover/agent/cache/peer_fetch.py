@@ -23,7 +23,7 @@ from tideover.agent.cache.bundles import Part, create_entries, list_parts
 from tideover.agent.cache.capacity import belongs_on_disk, check_replica_room
 from tideover.agent.cache.fetch_meter import FetchMeter
 from tideover.agent.cache.page_index import PageIds, Positions
-from tideover.agent.cache.page_store import create_scratch
+from tideover.agent.cache.page_store import create_scratch, create_stream
 from tideover.agent.cache.peer_sender import (
     CAPTURE_TIMEOUTS,
     Layout,
@@ -37,6 +37,7 @@ from tideover.agent.context import NodeContext
 from tideover.connections.framing import encode_frame, receive_frame, receive_into_blocking
 from tideover.connections.requests import PiecesRequest
 from tideover.errors import CorruptDataError
+from tideover.paging.kernel.page_streams import Stream
 from tideover.paging.slots import MISSING, PAGE_BYTES
 from tideover.protocol.identifiers import BundleKey
 from tideover.protocol.messages import Source
@@ -261,17 +262,17 @@ class PeerFetch:
             is_missing = store.index.get_locations(ids) == MISSING
             connection.sendall(encode_frame(PageOrder(piece_index, indices[is_missing].tobytes())))
             missing_ids: PageIds = ids[is_missing]
-            self._count_pages(connection, len(ids) - len(missing_ids))
+            self.meter.add_pages(len(ids) - len(missing_ids), 0)
             return missing_ids
 
         def receive_batches(connection: socket.socket, batches: Iterator[Batch]) -> None:
-            scratch, ordered = create_scratch(), None
+            stream, ordered = create_stream(connection), None
             for batch in batches:
                 previous, ordered = ordered, send_order(connection, batch)
                 if previous is not None:
-                    self._receive_pages(connection, previous, scratch)
+                    self._receive_pages(stream, previous)
             if ordered is not None:
-                self._receive_pages(connection, ordered, scratch)
+                self._receive_pages(stream, ordered)
 
         selections = await context.cache.run_table_work(select_missing)
         context.cache.note_fetch(self._key[1], self.pages)
@@ -284,11 +285,7 @@ class PeerFetch:
         self.meter = FetchMeter(missing_count, time.monotonic())
         await self._run_streams(receive_batches, split_batches(selections, len(self._streams)))
 
-    def _count_pages(self, connection: socket.socket, page_count: int) -> None:
-        counts = self.meter.received_counts
-        counts[connection] = counts.get(connection, 0) + page_count
-
-    def _receive_pages(self, connection: socket.socket, ids: PageIds, scratch: memoryview) -> None:
+    def _receive_pages(self, stream: Stream, ids: PageIds) -> None:
         context, store = self._context, self._context.cache.page_store
         call_pages = get_call_bytes(context.inbound) // PAGE_BYTES
         digests = store.index.get_digests(ids)
@@ -296,9 +293,10 @@ class PeerFetch:
             for start in range(0, len(ids), call_pages):
                 part = slots[start : start + call_pages]
                 context.inbound.consume(len(part) * PAGE_BYTES)
-                store.receive_pages(connection, part, digests[start:], scratch)
-                context.received_bytes += len(part) * PAGE_BYTES
-                self._count_pages(connection, len(part))
+                stream.saved_bytes = 0
+                store.receive_pages(stream, part, digests[start:])
+                context.received_bytes += len(part) * PAGE_BYTES - stream.saved_bytes
+                self.meter.add_pages(len(part), stream.saved_bytes)
             store.confirm_pages(ids, slots)
         if self in context.cache.incoming_bytes:
             context.cache.incoming_bytes[self] -= len(ids) * PAGE_BYTES

@@ -1,8 +1,8 @@
 """Serves one stream of another node's fetch of a bundle.
 
 1. Sender: the `Layout`, or None if the bundle is missing.
-2. Receiver: a `PartOrder` or a `PageOrder`, which the sender answers with the bare bytes. It
-   repeats this, and may be one order ahead.
+2. Receiver: a `PartOrder` or a `PageOrder`, which the sender answers with the bare bytes or
+   with the frames of `page_streams`. It repeats this, and may be one order ahead.
 3. Receiver: the `Verdict`.
 """
 
@@ -15,10 +15,11 @@ import numpy as np
 
 from tideover.agent.cache.buffers import CacheTruncatedError
 from tideover.agent.cache.bundles import Bundle
-from tideover.agent.cache.page_store import create_scratch
+from tideover.agent.cache.page_store import create_stream
 from tideover.agent.context import NodeContext
 from tideover.connections.framing import ProtocolError, encode_frame, receive_frame_blocking
 from tideover.connections.requests import PiecesRequest
+from tideover.paging.kernel.page_streams import Stream
 from tideover.paging.slots import PAGE_BYTES
 from tideover.store.checkpoints import PieceEntry
 from tideover.store.digests import PART_BYTES
@@ -82,16 +83,19 @@ async def send_pieces(
             return
         make_blocking(connection, SENDER_TIMEOUTS * context.network.timeout_seconds)
         lower_priority(connection)
-        arguments = (context, connection, bundle, Layout(entries, bundle.pages.changed_count))
-        if not await cache.cores.run_share(request.share_index, _serve_orders, *arguments):
+        layout, stream = Layout(entries, bundle.pages.changed_count), create_stream(connection)
+        arguments = (context, connection, stream, bundle, layout)
+        with context.send_control.control_stream(connection, stream):
+            is_valid = await cache.cores.run_share(request.share_index, _serve_orders, *arguments)
+        if not is_valid:
             await cache.verify(bundle)
 
 
 def _serve_orders(
-    context: NodeContext, connection: socket.socket, bundle: Bundle, layout: Layout
+    context: NodeContext, connection: socket.socket, stream: Stream, bundle: Bundle, layout: Layout
 ) -> bool:
     """Return the verdict."""
-    store, scratch = context.cache.page_store, create_scratch()
+    store = context.cache.page_store
     call_pages = get_call_bytes(context.outbound) // PAGE_BYTES
     connection.sendall(encode_frame(layout))
     with store.index.hold_locations():
@@ -109,7 +113,7 @@ def _serve_orders(
             locations = store.index.get_locations(ids)
             for start in range(0, len(ids), call_pages):
                 context.outbound.consume(min(call_pages, len(ids) - start) * PAGE_BYTES)
-                store.send_pages(connection, locations[start : start + call_pages], scratch)
+                store.send_pages(stream, locations[start : start + call_pages])
 
 
 def _send_part(

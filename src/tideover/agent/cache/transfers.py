@@ -25,11 +25,15 @@ MIN_MEASURED_SHARE = 0.25
 
 
 class FetchSample(NamedTuple):
-    """A fetch from a peer. `link_bytes` includes those of concurrent fetches."""
+    """A fetch from a peer. `link_bytes` includes those of concurrent fetches.
+
+    It leaves out the `saved_bytes` of compression, since the next bundle may not shrink.
+    """
 
     bundle_bytes: int
     link_bytes: int
     seconds: float
+    saved_bytes: int = 0
 
 
 class Transfers:
@@ -85,7 +89,7 @@ class Transfers:
     def add_sample(self, group: int, sample: FetchSample) -> None:
         """Record a completed fetch of a bundle of `group`."""
         self._last_samples[group] = sample
-        if sample.link_bytes >= MIN_MEASURED_SHARE * sample.bundle_bytes:
+        if sample.link_bytes + sample.saved_bytes >= MIN_MEASURED_SHARE * sample.bundle_bytes:
             self._rate_samples.append(sample)
 
     def start_fetch(self, instruction: instructions.StartFetch) -> None:
@@ -158,7 +162,8 @@ class Transfers:
                 bundle_bytes = sum(entry.total_bytes for entry in entries)
                 link_bytes = context.received_bytes - start_bytes
                 seconds = time.monotonic() - start_time
-                self.add_sample(key[1], FetchSample(bundle_bytes, link_bytes, seconds))
+                sample = FetchSample(bundle_bytes, link_bytes, seconds, fetch.meter.saved_bytes)
+                self.add_sample(key[1], sample)
             context.cache.add_verified(bundle, entries, fetch.pages)
             return
         for buffer in fetch.buffers.values():

@@ -1,11 +1,10 @@
-"""Moves pages between the page store's files, sockets and memory.
+"""Moves pages between the page store's files and memory.
 
 A function returns 0 or a negative error number, unless it says otherwise. A scratch buffer has
 `SCRATCH_PAGES` pages and is aligned for direct I/O.
 """
 
 import errno
-import socket
 
 from tideover.native.functions import (
     allocate_on_stack,
@@ -13,13 +12,11 @@ from tideover.native.functions import (
     callback,
     clear_bytes,
     copy_bytes,
-    fence_memory,
     native,
-    stream_line,
 )
 from tideover.native.structures import Int64Array, Structure
 from tideover.paging.kernel.compression import Bytes, compress_page, expand_page
-from tideover.paging.kernel.hashing import LINE_BYTES, hash_page
+from tideover.paging.kernel.hashing import hash_page
 from tideover.paging.kernel.store_index import FlagArray
 from tideover.paging.slots import (
     DISK_SLOT,
@@ -35,16 +32,10 @@ from tideover.support.call_numbers import Call
 
 SCRATCH_PAGES = 256
 _SCRATCH_VECTOR_BYTES = 16 * SCRATCH_PAGES
-# Received pages are hashed while they are in the L2 cache.
-_RECEIVED_RUN_PAGES = 64
-# A shorter run is copied into the socket, together with its neighbours.
-_MIN_SENDFILE_PAGES = 8
 # A larger page would often have a slot to itself.
 _MAX_PACKED_BYTES = PAGE_BYTES // 2
 _PREAD, _PWRITE, _PWRITEV = int(Call.PREAD64), int(Call.PWRITE64), int(Call.PWRITEV)
-_SENDFILE, _SENDTO, _RECVFROM = int(Call.SENDFILE), int(Call.SENDTO), int(Call.RECVFROM)
 _EBADMSG = errno.EBADMSG
-_MSG_WAITALL = int(socket.MSG_WAITALL)
 _EINTR, _EIO, _ENODATA, _ECONNRESET = errno.EINTR, errno.EIO, errno.ENODATA, errno.ECONNRESET
 
 
@@ -193,88 +184,3 @@ def pack_pages(source: int, count: int, target: int, locations: Int64Array) -> i
             locations[position] = slot | offset << OFFSET_SHIFT | size << SIZE_SHIFT
             offset += size
     return slot + 1
-
-
-@native
-def send_memory_run(files: Files, descriptor: int, location: int, page_count: int) -> int:
-    offset = Int64Array(allocate_on_stack(8))
-    offset[0], end = location * PAGE_BYTES, (location + page_count) * PAGE_BYTES
-    while offset[0] < end:
-        size = end - offset[0]
-        result = call_system(_SENDFILE, descriptor, files.memory_descriptor, offset, size, 0, 0)
-        if result <= 0 and result != -_EINTR:
-            return result if result else -_ENODATA
-    return 0
-
-
-@callback
-def send_pages(
-    files: Files, descriptor: int, locations: Int64Array, count: int, scratch: int
-) -> int:
-    """Write pages to a blocking socket, which may read their slots later.
-
-    A page that cannot be read is sent with other bytes, which the receiver's hash detects.
-    """
-    position, gathered_count = 0, 0
-    while position < count:
-        location, run = locations[position], measure_run(locations, position, count)
-        is_direct = is_in_memory(location) and run >= _MIN_SENDFILE_PAGES
-        if not is_direct:
-            run = min(run, SCRATCH_PAGES - gathered_count)
-            copy_run(files, location, run, scratch + gathered_count * PAGE_BYTES)
-            gathered_count += run
-        position += run
-        if is_direct or position == count or gathered_count == SCRATCH_PAGES:
-            size, gathered_count = gathered_count * PAGE_BYTES, 0
-            error = transfer_all(_SENDTO, descriptor, scratch, size, 0)
-            if error:
-                return error
-        error = send_memory_run(files, descriptor, location, run) if is_direct else 0
-        if error:
-            return error
-    return 0
-
-
-RECEIVED_CORRUPT = 1 << 16
-"""The result of `receive_pages` for a wrong digest. A smaller positive one is the disk's error."""
-
-
-@native
-def store_page(target: int, source: int) -> None:
-    """Copy past the caches, which the ranks need."""
-    for offset in range(0, PAGE_BYTES, LINE_BYTES):
-        stream_line(target + offset, source + offset)
-
-
-@callback
-def receive_pages(
-    files: Files, descriptor: int, slots: Int64Array, digests: int, count: int, scratch: int
-) -> int:
-    """Read pages from a blocking socket into `slots`, and verify them."""
-    position = 0
-    while position < count:
-        slot = slots[position]
-        is_for_disk, run = slot & DISK_SLOT != 0, 1
-        if is_for_disk:
-            run = measure_run(slots, position, min(count, position + SCRATCH_PAGES))
-        else:
-            max_run = min(count - position, _RECEIVED_RUN_PAGES)
-            while run < max_run and not slots[position + run] & DISK_SLOT:
-                run += 1
-        error = transfer_all(_RECVFROM, descriptor, scratch, run * PAGE_BYTES, _MSG_WAITALL)
-        if error:
-            return error
-        for page in range(run):
-            address = scratch + page * PAGE_BYTES
-            if not has_digest(address, Int64Array(digests + 16 * (position + page))):
-                return RECEIVED_CORRUPT
-            if not is_for_disk:
-                store_page(files.memory_address + slots[position + page] * PAGE_BYTES, address)
-        if is_for_disk:
-            offset = (slot & SLOT_MASK) * PAGE_BYTES
-            error = transfer_all(_PWRITE, files.disk_descriptor, scratch, run * PAGE_BYTES, offset)
-            if error:
-                return -error
-        position += run
-    fence_memory()
-    return 0
