@@ -71,6 +71,27 @@ int main(int argc, char **argv) {
     return MPI_Finalize();
 }
 """
+# All ranks add to the window of rank 0, and then read it.
+LARGE_ACCESSES = r"""
+int main(void) {
+    enum { COUNT = 4 * MIB };
+    int *memory = calloc(COUNT, sizeof(int)), *data = malloc(COUNT * sizeof(int));
+    MPI_Win window;
+    initialize_mpi();
+    for (int index = 0; index < COUNT; index++) data[index] = index;
+    MPI_Win_create(memory, COUNT * sizeof(int), sizeof(int), MPI_INFO_NULL, WORLD, &window);
+    MPI_Win_fence(0, window);
+    MPI_Accumulate(data, COUNT, MPI_INT, 0, 0, COUNT, MPI_INT, MPI_SUM, window);
+    MPI_Win_fence(0, window);
+    MPI_Get(data, COUNT, MPI_INT, 0, 0, COUNT, MPI_INT, window);
+    MPI_Win_fence(0, window);
+    for (int index = 0; index < COUNT; index++)
+        if (data[index] != rank_count * index) return 1;
+    if (rank == 0) printf("%ld\n", atol(read_field("/proc/self/status", "VmHWM:")) >> 10);
+    MPI_Win_free(&window);
+    return MPI_Finalize();
+}
+"""
 DEADLOCK_BESIDE_A_SENDER = r"""
 int main(void) {
     char *buffer = calloc(MIB, 1);
@@ -120,6 +141,13 @@ def test_senders_share_the_memory_of_their_receiver(tmp_path):
         (tmp_path / "released").touch()
         job.finish()
     assert 3072 * compute_window(3072) <= 48 * MAX_WINDOW
+
+
+def test_target_buffers_only_a_few_large_accesses(tmp_path):
+    """Each of the 32 accesses has 16 MiB."""
+    outputs = run_ranks([compile_source(tmp_path, LARGE_ACCESSES)], 32, 32)
+    peak_mebibytes = int(outputs[0])
+    assert peak_mebibytes < 320
 
 
 @pytest.mark.parametrize(

@@ -1,7 +1,8 @@
 """Executes the messages of one-sided calls, in the order in which each origin has sent them.
 
 They wait among the unexpected messages, and so are saved like those. One stays there while its
-window does not exist yet, or while the lock that it requests is held.
+window does not exist yet, or while the lock that it requests is held. Large accesses also wait for
+memory: however many origins there are, the target has only a few payloads and replies at a time.
 """
 
 from tideover.mpi.data_plane import window_state as states
@@ -26,13 +27,26 @@ from tideover.mpi.data_plane.window_state import (
 from tideover.native.functions import allocate_on_stack, clear_bytes, copy_bytes, native
 from tideover.native.heap import allocate, free
 from tideover.native.structures import Int64Array, get_size
-from tideover.transport.engine.flow_control import MESSAGE_COST
+from tideover.transport.engine.flow_control import (
+    MAX_SMALL_SIZE,
+    MESSAGE_COST,
+    count_match,
+    queue_flow_message,
+)
 from tideover.transport.engine.matching import WINDOW_CONTEXT
-from tideover.transport.engine.messaging import flush_sends, start_send
+from tideover.transport.engine.messaging import (
+    flush_sends,
+    send_acknowledgements,
+    start_limited_send,
+    start_send,
+)
 from tideover.transport.engine.reductions import UInt8Array
-from tideover.transport.engine.state import HEADER_SIZE, Header, Operation
+from tideover.transport.engine.state import HEADER_SIZE, Engine, Operation
+from tideover.transport.messages import CLEARANCE_CONTEXT
 
 _DATATYPE_SIZE = get_size(Datatype)
+# No further payload is requested beyond this size of arriving ones, and likewise for replies.
+_MAX_PENDING_SIZE = 32 << 20
 
 
 @native
@@ -50,14 +64,10 @@ def send_message(plane: Plane, request: Request, message: Message, rank: int) ->
     """Send what `create_message` has returned, and abandon `request`."""
     destination, size = get_world_rank(request.communicator, rank), request.stagings.count
     header = fill_header(allocate_on_stack(HEADER_SIZE), WINDOW_CONTEXT, 0, size)
-    _send_at_once(plane, request, destination, header, message)
-
-
-@native
-def _send_at_once(
-    plane: Plane, request: Request, destination: int, header: Header, address: int
-) -> None:
-    request.send = start_send(plane.engine, destination, header, address, 0)
+    if size > MAX_SMALL_SIZE:
+        request.send = start_limited_send(plane.engine, destination, header, message, 0)
+    else:  # It is executed at its arrival, and takes no part of the window.
+        request.send = start_send(plane.engine, destination, header, message, 0)
     flush_sends(plane.engine, destination)
     abandon_request(plane, request)
 
@@ -103,7 +113,9 @@ def _access_memory(plane: Plane, window: Window, message: Message) -> None:
         origin, context = get_world_rank(window.communicator, message.origin), message.context
         header = fill_header(allocate_on_stack(HEADER_SIZE), context, message.reply_tag, size)
         plane.engine.peers[origin].flow.sent_size += MESSAGE_COST + size
-        _send_at_once(plane, reply, origin, header, packed)
+        reply.send = start_send(plane.engine, origin, header, packed, 0)
+        flush_sends(plane.engine, origin)
+        abandon_request(plane, reply)
     if message.kind == states.COMPARISON_MESSAGE:  # The value to compare follows the new one.
         for index in range(size):
             if UInt8Array(address)[index] != UInt8Array(data + size)[index]:
@@ -180,6 +192,48 @@ def _find_window(plane: Plane, operation: Operation) -> Window:
 
 
 @native
+def _is_reply_delayed(plane: Plane, message: Message) -> bool:
+    if message.reply_tag == states.NO_REPLY or message.size <= MAX_SMALL_SIZE:
+        return False
+    request, size = plane.orphans, 0
+    while request and size < _MAX_PENDING_SIZE:
+        send, staging = request.send, request.stagings
+        is_queued = send != 0 and not send.is_complete and not send.position
+        if is_queued and staging and staging.use == COPIES:
+            size += send.header.size
+        request = request.next
+    return size >= _MAX_PENDING_SIZE
+
+
+@native
+def _request_payloads(engine: Engine) -> None:
+    """An announcement is complete once its clearance is sent. A repeated one is ignored."""
+    peer, size = engine.first_peer, 0
+    while peer:
+        incoming = peer.send_link.incoming if peer.send_link else Operation(0)
+        if incoming and incoming.header.context == WINDOW_CONTEXT:
+            size += incoming.header.size
+        announcement = _find_announcement(peer.announcements.first)
+        if announcement and announcement.is_complete:
+            size += announcement.header.size
+        peer = peer.next
+    peer = engine.first_peer
+    while peer and size < _MAX_PENDING_SIZE:
+        announcement = _find_announcement(peer.announcements.first)
+        if announcement and not announcement.is_complete:
+            announcement.is_complete, size = True, size + announcement.header.size
+            queue_flow_message(engine, peer.rank, CLEARANCE_CONTEXT, announcement.position, 0)
+        peer = peer.next
+
+
+@native
+def _find_announcement(announcement: Operation) -> Operation:
+    while announcement and announcement.header.context != WINDOW_CONTEXT:
+        announcement = announcement.next
+    return announcement
+
+
+@native
 def _scan_messages(plane: Plane, selects_lock: bool) -> Operation:
     """Execute all messages but the lock requests, or return the oldest that can be granted."""
     peer, oldest = plane.engine.first_peer, Operation(0)
@@ -188,8 +242,13 @@ def _scan_messages(plane: Plane, selects_lock: bool) -> Operation:
         while operation:
             window, message = _find_window(plane, operation), Message(operation.address)
             next_operation = operation.next
+            is_incomplete = operation.header.context == WINDOW_CONTEXT and not operation.is_complete
+            if is_incomplete or (window and _is_reply_delayed(plane, message)):
+                break
             if window and _is_executable(window, message):
                 _execute_message(plane, window, message)
+                if operation.header.size > MAX_SMALL_SIZE:
+                    count_match(plane.engine, peer, operation.header.size)
                 discard_message(plane.engine, operation)
             elif window and selects_lock and _is_lock_available(plane, window, message.kind):
                 oldest = oldest if oldest and oldest.order < operation.order else operation
@@ -211,4 +270,7 @@ def serve_windows(plane: Plane) -> bool:
             break
         _execute_message(plane, _find_window(plane, operation), Message(operation.address))
         discard_message(plane.engine, operation)
+    if plane.engine.unexpected_count:
+        _request_payloads(plane.engine)
+    send_acknowledgements(plane.engine)
     return plane.engine.unexpected_count != count
