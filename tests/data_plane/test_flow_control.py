@@ -92,6 +92,20 @@ int main(void) {
     return MPI_Finalize();
 }
 """
+CLEARED_SEND = r"""
+int main(void) {
+    char *buffer = calloc(MIB, 16);
+    MPI_Request request;
+    initialize_mpi();
+    if (rank == 0) MPI_Isend(buffer, 16 * MIB, MPI_BYTE, 1, 0, WORLD, &request);
+    MPI_Barrier(WORLD);
+    if (rank == 0) fclose(fopen("announced", "w"));
+    while (access(rank ? "announced" : "released", F_OK)) usleep(1000);
+    if (rank == 1) MPI_Irecv(buffer, 16 * MIB, MPI_BYTE, 0, 0, WORLD, &request);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    return MPI_Finalize();
+}
+"""
 DEADLOCK_BESIDE_A_SENDER = r"""
 int main(void) {
     char *buffer = calloc(MIB, 1);
@@ -141,6 +155,14 @@ def test_senders_share_the_memory_of_their_receiver(tmp_path):
         (tmp_path / "released").touch()
         job.finish()
     assert 3072 * compute_window(3072) <= 48 * MAX_WINDOW
+
+
+def test_payload_asks_for_a_connection_if_a_cut_has_read_its_clearance(tmp_path):
+    with MpiJob([compile_source(tmp_path, CLEARED_SEND)], 2, 1, working_directory=tmp_path) as job:
+        job.wait_until(lambda: "MPI_Wait" in (job.blocked.get(1) or ""))
+        assert job.cut_anywhere([0, 1])
+        (tmp_path / "released").touch()
+        job.finish()
 
 
 def test_target_buffers_only_a_few_large_accesses(tmp_path):

@@ -24,6 +24,7 @@ from tideover.transport.engine.operations import (
     remove_operation,
 )
 from tideover.transport.engine.state import (
+    CONNECTION_EVENT,
     FLOW_MESSAGE,
     HEADER_SIZE,
     SEND,
@@ -179,3 +180,5 @@ def _queue_payload(engine: Engine, peer: Peer, send: Operation) -> None:
     engine.serial += 1
     send.order = engine.serial  # A restore sorts a link's sends by it.
     append_operation(peer.send_link.sends, send)
+    if peer.send_link.needs_connection:  # The clearance or the credit was in a backlog.
+        engine.events |= CONNECTION_EVENT
