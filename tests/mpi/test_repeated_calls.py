@@ -100,6 +100,26 @@ def test_new_communicator_takes_one_request(tmp_path, request_counts):
     assert request_counts[CALL_REQUEST] + request_counts[CACHE_REQUEST] < 2 * 100 + 20
 
 
+def test_epochs_of_groups_take_no_request(tmp_path, request_counts):
+    statements = """
+        MPI_Comm part; MPI_Group all, peer, outsider; MPI_Win window; int class, sum = 0;
+        MPI_Comm_split(world, rank == 1, -rank, &part); MPI_Comm_group(world, &all);
+        MPI_Group_incl(all, 1, (int[]){2 - rank}, &peer);
+        MPI_Group_incl(all, 1, (int[]){rank != 1}, &outsider);
+        MPI_Win_create(&value, 4, 4, MPI_INFO_NULL, part, &window);
+        MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
+        MPI_Error_class(MPI_Win_post(outsider, 0, window), &class);
+        for (int index = 0; index < 500; index++) {
+            MPI_Win_post(peer, 0, window); MPI_Win_start(peer, 0, window);
+            MPI_Put(&index, 1, MPI_INT, rank / 2, 0, 1, MPI_INT, window);
+            MPI_Win_complete(window); MPI_Win_wait(window); sum += value;
+        }
+        printf("%d %d", class == MPI_ERR_GROUP, sum); MPI_Win_free(&window)"""
+    outputs = run_ranks([build_statements(MPICH_5, tmp_path, statements)], 3, 2)
+    assert outputs == [f"1 {sum(range(500))}"] * 3
+    assert request_counts[CALL_REQUEST] + request_counts[CACHE_REQUEST] < 100
+
+
 def test_communicators_share_plans_only_with_equal_ones(tmp_path, monkeypatch):
     """A collective is pending while its communicator, and the unused templates, are freed."""
     monkeypatch.setattr(cache, "MAX_UNUSED_TEMPLATE_COUNT", 1)

@@ -12,6 +12,7 @@ from tideover.mpi.data_plane.constants import (
     COMMUNICATOR_KEY,
     DATATYPE_ERROR,
     DATATYPE_KEY,
+    GROUP_KEY,
     OPERAND_ERROR,
     OPERATION_ERROR,
     OPERATION_KEY,
@@ -24,6 +25,7 @@ from tideover.mpi.data_plane.state import (
     BUCKET_COUNT,
     Communicator,
     Datatype,
+    Group,
     ObjectState,
     Plane,
     Reduction,
@@ -98,6 +100,13 @@ def find_communicator(plane: Plane, handle: int) -> Communicator:
 def is_committed(state: ObjectState) -> bool:
     """Return whether a described object is valid. Outside the pool it always is."""
     return not state or state.value == COMMITTED_STATE
+
+
+@native
+def find_group(plane: Plane, handle: int) -> Group:
+    """Return 0 for an invalid handle, and set no error."""
+    group = Group(fetch_value(plane, GROUP_KEY, handle, 0, 0, 0))
+    return group if group and is_committed(group.state) else Group(0)
 
 
 @native

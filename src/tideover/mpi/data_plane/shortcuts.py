@@ -4,7 +4,7 @@ A function that returns False leaves the call to its handler, which reports any 
 """
 
 from tideover.mpi.data_plane import constants
-from tideover.mpi.data_plane.cache import fetch_value, find_value, is_committed
+from tideover.mpi.data_plane.cache import fetch_value, find_group, find_value, is_committed
 from tideover.mpi.data_plane.client import Call
 from tideover.mpi.data_plane.memos import repeat_call, set_state
 from tideover.mpi.data_plane.state import Communicator, Datatype, Group, ObjectState, Plane, Route
@@ -50,12 +50,6 @@ def _change_state(plane: Plane, handles: Int32Array, route: Route) -> bool:
 
 
 @native
-def _find_group(plane: Plane, handle: int) -> Group:
-    group = Group(fetch_value(plane, constants.GROUP_KEY, handle, 0, 0, 0))
-    return group if group and is_committed(group.state) else Group(0)
-
-
-@native
 def _find_rank(group: Group, member: int) -> int:
     start, end = 0, group.size
     while start < end:
@@ -74,7 +68,7 @@ def _find_rank(group: Group, member: int) -> int:
 def _translate_ranks(plane: Plane, arguments: Int64Array) -> bool:
     """(group, count, ranks, other group, results)"""
     count, ranks, results = arguments[1], Int32Array(arguments[2]), Int32Array(arguments[4])
-    group, other = _find_group(plane, arguments[0]), _find_group(plane, arguments[3])
+    group, other = find_group(plane, arguments[0]), find_group(plane, arguments[3])
     if not group or not other or count < 0 or not ranks or not results:
         return False
     for index in range(count):

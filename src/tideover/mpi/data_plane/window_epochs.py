@@ -6,7 +6,7 @@ which may be window memory. The window is the last argument, except in MPI_Win_t
 
 from tideover.mpi.data_plane import constants
 from tideover.mpi.data_plane import window_state as states
-from tideover.mpi.data_plane.cache import check_pointer, set_error
+from tideover.mpi.data_plane.cache import check_pointer, find_group, set_error
 from tideover.mpi.data_plane.client import Call, Status
 from tideover.mpi.data_plane.collectives import prepare_barrier
 from tideover.mpi.data_plane.requests import (
@@ -16,11 +16,12 @@ from tideover.mpi.data_plane.requests import (
     get_request,
     is_complete,
 )
-from tideover.mpi.data_plane.state import Plane, Route
+from tideover.mpi.data_plane.state import Communicator, Plane, Route
 from tideover.mpi.data_plane.usage_checks import has_usage_checks
 from tideover.mpi.data_plane.window_accesses import check_target_rank, find_window
 from tideover.mpi.data_plane.window_state import Window, get_target
 from tideover.mpi.data_plane.window_targets import flush_target, send_notification
+from tideover.native import heap
 from tideover.native.functions import fence_memory, native
 from tideover.native.structures import Int32Array
 
@@ -90,9 +91,41 @@ def _announce_end(plane: Plane, window: Window, first_rank: int, stop: int) -> b
 
 
 @native
+def _find_rank(communicator: Communicator, member: int) -> int:
+    """Return -1 unless the world rank `member` is in the intracommunicator."""
+    transport = communicator.transport
+    if transport.members:
+        for rank in range(transport.size):
+            if transport.members[rank] == member:
+                return rank
+        return -1
+    rank = (member - transport.first_member) // transport.stride
+    is_member = transport.first_member + transport.stride * rank == member
+    return rank if is_member and 0 <= rank < transport.size else -1
+
+
+@native
 def _begin_group_epoch(plane: Plane, call: Call, route: Route, window: Window) -> None:
-    """(count, ranks, window). The handlers of MPI_Win_post and MPI_Win_start give the ranks."""
-    count, ranks, state = call.arguments[0], Int32Array(call.arguments[1]), window.state
+    """(group, assertion, window), or (count, ranks, window) in an image of format 3."""
+    if call.key < 0:
+        _begin_epoch(plane, route, window, call.arguments[0], Int32Array(call.arguments[1]))
+        return
+    group = find_group(plane, call.arguments[0])
+    count, is_valid = group.size if group else 0, bool(group)
+    ranks = Int32Array(heap.allocate(4 * count))
+    for index in range(count):
+        ranks[index] = _find_rank(window.communicator, group.members[index])
+        is_valid &= ranks[index] >= 0
+    if is_valid:
+        _begin_epoch(plane, route, window, count, ranks)
+    else:
+        set_error(plane, constants.GROUP_ERROR, call.arguments[0])
+    heap.free(ranks)
+
+
+@native
+def _begin_epoch(plane: Plane, route: Route, window: Window, count: int, ranks: Int32Array) -> None:
+    state = window.state
     is_exposure = route.variant == constants.BEGIN_EXPOSURE
     if state.is_exposed if is_exposure else state.is_started:
         set_error(plane, constants.SYNCHRONIZATION_ERROR, 0)

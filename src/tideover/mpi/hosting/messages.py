@@ -6,7 +6,7 @@ from tideover.mpi.data_plane.state import Plane
 from tideover.transport import diagnosis
 from tideover.transport.engine.state import MISMATCH_ERROR, Engine, Header
 
-_BUFFER, _COUNT, _TYPE, _TAG, _COMM, _RANK, _ROOT = range(1, 8)
+_BUFFER, _COUNT, _TYPE, _TAG, _COMM, _RANK, _ROOT, _GROUP = range(1, 9)
 _OP, _TOPOLOGY, _ARG, _IN_STATUS, _REQUEST = 9, 10, 12, 17, 19
 _WIN, _LOCKTYPE, _RMA_SYNC, _DISP, _RMA_RANGE = 45, 47, 50, 52, 55
 # MPICH's error class, and a template for `Plane.error_value` as `value` or as a 32-bit `handle`.
@@ -15,6 +15,7 @@ _ERRORS = {
     constants.WINDOW_ERROR: (_WIN, "invalid window {handle:#x}"),
     constants.EPOCH_ERROR: (_RMA_SYNC, "no epoch permits an access to rank {value}"),
     constants.SYNCHRONIZATION_ERROR: (_RMA_SYNC, "the call does not fit the window's open epochs"),
+    constants.GROUP_ERROR: (_GROUP, "group {handle:#x} is invalid or not part of the window"),
     constants.LOCK_TYPE_ERROR: (_LOCKTYPE, "invalid lock type"),
     constants.DISPLACEMENT_ERROR: (_DISP, "invalid target_disp={value}"),
     constants.RANGE_ERROR: (_RMA_RANGE, "the access at target_disp={value} exceeds the window"),

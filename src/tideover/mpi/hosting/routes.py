@@ -83,9 +83,9 @@ _ACCESSES = {
 }
 _EPOCH_CALLS = {
     "fence": constants.FENCE,
-    "start_ranks": constants.BEGIN_ACCESS,
+    **dict.fromkeys(("start", "start_ranks"), constants.BEGIN_ACCESS),
     "complete": constants.END_ACCESS,
-    "post_ranks": constants.BEGIN_EXPOSURE,
+    **dict.fromkeys(("post", "post_ranks"), constants.BEGIN_EXPOSURE),
     **dict.fromkeys(("wait", "test"), constants.END_EXPOSURE),
     "sync": constants.SYNCHRONIZE_MEMORY,
 }

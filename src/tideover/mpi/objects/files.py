@@ -262,17 +262,17 @@ def get_byte_offset(context: Context, file: File, position: int) -> int:
     return compute_byte_offset(file.view, position)
 
 
-@register_handler("File_get_type_extent")
+@register_handler("File_get_type_extent", is_cached=True)
 def get_type_extent(context: Context, file: File, datatype: Datatype) -> int:
     return datatype.type_map.extent
 
 
-@register_handler("File_get_amode")
+@register_handler("File_get_amode", is_cached=True)
 def get_mode(context: Context, file: File) -> int:
     return sum(context.integers[f"MODE_{name}"] for name in file.modes)
 
 
-@register_handler("File_get_group")
+@register_handler("File_get_group", is_cached=True)
 def get_group(context: Context, file: File) -> int:
     return create_group(context, context.tables.communicators[file.communicator].members)
 

@@ -3,7 +3,7 @@
 import os
 import secrets
 
-from tideover.mpi.calls import Callback, Invoke, Scratch
+from tideover.mpi.calls import Callback, Invoke
 from tideover.mpi.data_plane.window_state import UNBOUNDED
 from tideover.mpi.interface.abi import HANDLES, PROC_NULL, ErrorClass, SystemOperation
 from tideover.mpi.objects import attributes, errors
@@ -16,7 +16,6 @@ from tideover.mpi.objects.context import (
     Context,
     check_argument,
     encode_state,
-    pack_integers,
     register_handler,
 )
 from tideover.mpi.objects.groups import check_ranks, create_group
@@ -220,16 +219,10 @@ def attach_memory(context: Context, window: Window, address: int, size: int = 0)
 
 
 @register_handler("Win_post", "Win_start")
-def begin_epoch(context: Context, group: Group, assertion: int, window: Window) -> Invoke | None:
-    if context.call.stage:
-        context.check_invoked_routine()
-        return None
-    ranks = {item: rank for rank, item in enumerate(_get_communicator(context, window).members)}
-    is_subset = ranks.keys() >= set(group.members)
-    check_argument(is_subset, "The group is not part of the window.", ErrorClass.GROUP)
-    scratch = pack_integers([ranks[member] for member in group.members])
-    arguments = len(group.members), Scratch(0), window.handle
-    return Invoke(f"{context.call.name}_ranks", arguments, scratch, encode_state())
+def end_invoked_epoch_call(context: Context, group: Group, assertion: int, window: Window) -> None:
+    """The engine runs these, except for the last stage of a call in an image of format 3."""
+    assert context.call.stage
+    context.check_invoked_routine()
 
 
 @register_handler("Win_get_group", is_cached=True)
