@@ -85,6 +85,15 @@ def test_ranks_share_the_copy_of_a_remote_file(job):
     assert count_calls(job) - first_count - read_count < 10
 
 
+def test_unused_write_lease_does_not_prevent_copies(job):
+    file = SharedFile(job)
+    file.write_rows(0, 0, 1 << 20, 0, 1)
+    file.write_rows(1, 900_000, 10, 30, 5)
+    first_count = count_calls(job)
+    file.check_rows(2, 0, 100, 300, 1000)
+    assert count_calls(job) - first_count < 10
+
+
 @pytest.mark.parametrize("observer", range(3))
 def test_each_call_sees_the_leased_writes(job, observer):
     file, rank = SharedFile(job), job[observer]

@@ -24,6 +24,7 @@ class Command(enum.IntEnum):
     PREPARE_COPY = 5  # The kernel is about to read the inode through its page cache.
     CHECK_CONFLICT = 6  # Whether a concurrent change may have caused a rename's `EEXIST`.
     BEGIN_DESCRIPTION_WAIT = 7  # The thread's next wait for a lock is F_OFD_SETLKW.
+    SET_BOUND_THREAD = 8  # The thread, or none with 0, is bound to the CPU that replaces the inode.
 
 
 def send_command(command: Command, tid: int, inode: int = 0, byte_count: int = 0) -> bool:

@@ -55,6 +55,8 @@ class CallRequests:
                 )
             case Command.BEGIN_DESCRIPTION_WAIT:
                 self.locks.announce_description_wait(tid)
+            case Command.SET_BOUND_THREAD:
+                self.context.device.small_transfers.set_bound_thread(inode, tid)
             case _:
                 raise_errno(errno.EINVAL)
         return False

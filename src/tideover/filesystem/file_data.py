@@ -94,7 +94,7 @@ class FileData:
         home = self._context.placement.get_home(inode)
         if self._context.is_restoring:
             return await self._read_without_peers(inode, home, offset, size)
-        if may_lease and not is_for_cache and self._is_remote(inode, offset):
+        if may_lease and not is_for_cache and self._needs_lease(inode, offset):
             request_copy = functools.partial(self._read_range, inode, offset, size, self._group)
             if (
                 data := await self.read_leases.try_read(inode, offset, size, request_copy)
@@ -119,8 +119,7 @@ class FileData:
 
     async def try_leased_write(self, inode: int, offset: int, data: bytes, tid: int) -> bool:
         """Return whether the write is done. A lease for the thread's next ones may follow."""
-        is_shared = self._is_remote(inode, offset) or self.write_leases.has_grants(inode)
-        if not is_shared or len(data) > MAX_RELAYED_BYTES:
+        if not self._needs_lease(inode, offset) or len(data) > MAX_RELAYED_BYTES:
             return False
         home = self._context.placement.get_home(inode)
 
@@ -198,10 +197,8 @@ class FileData:
             return None
         if record.host_path is not None and not (record.is_forwarded and record.has_content):
             return None
-        if self._caches.delays_write(inode) or self.write_leases.has_grants(inode):
-            return None
-        is_remote = self._is_remote(inode, record.size if offset is None else offset)
-        return None if is_remote else record.size
+        needs_lease = self._needs_lease(inode, record.size if offset is None else offset)
+        return None if needs_lease or self._caches.delays_write(inode) else record.size
 
     def _apply_writes(
         self, inode: int, ranges: "array.array[int]", data: bytearray, time_ns: int
@@ -209,6 +206,9 @@ class FileData:
         self._assign_stripe(inode, ranges[0] // STRIPE_BYTES, self._group)
         self._context.contents.write_ranges(inode, ranges, data)
         self._inodes.record_write(inode, find_end(ranges), time_ns)
+
+    def _needs_lease(self, inode: int, offset: int) -> bool:
+        return self._is_remote(inode, offset) or self.write_leases.has_grants(inode)
 
     def _is_remote(self, inode: int, offset: int) -> bool:
         """Return whether another group has the file's size or the stripe at `offset`."""
@@ -286,11 +286,16 @@ class FileData:
 
         Return whether there is a lease, and either the bytes or their extents.
         """
-        has_lease = bool(byte_count) and not (
-            self._caches.has_had_session(inode) or self.write_leases.has_grants(inode)
-        )
-        end = min(start + byte_count, self._inodes.get_record(inode).size)
-        if has_lease := has_lease and offset < end:
+        has_lease, end = bool(byte_count), start + byte_count
+        if has_lease and not self._caches.has_had_session(inode):
+            await self._recall_writes(inode, start, end)
+        end = min(end, self._inodes.get_record(inode).size)
+        is_free = not self._caches.has_had_session(inode) and offset < end
+        if (
+            has_lease := has_lease
+            and is_free
+            and not self.write_leases.list_grants(inode, start, end)
+        ):
             assert reader is not None
             self.read_leases.grant_lease(inode, reader, start, end)
             offset, size = start, end - start
@@ -320,9 +325,7 @@ class FileData:
         if reader is not None:
             await self._caches.flush_mappings(inode, reader, offset, size)
         self._adopt_input(inode)
-        await self.write_leases.recall_range(inode, offset, offset + size)
-        if offset + size > self._inodes.records[inode].size:  # Any lease may move the end.
-            await self.write_leases.recall_range(inode)
+        await self._recall_writes(inode, offset, offset + size)
         size = min(size, self._inodes.records[inode].size - offset)
         stripes = self._stripes.get(inode, {})
         return [
@@ -435,6 +438,12 @@ class FileData:
         self._stripes.pop(inode, None)
         self.read_leases.delete_file(inode)
         self.write_leases.delete_file(inode)
+
+    async def _recall_writes(self, inode: int, start: int, end: int) -> None:
+        """Prepare a read of the range."""
+        await self.write_leases.recall_range(inode, start, end)
+        if end > self._inodes.get_record(inode).size:  # Any lease may move the end.
+            await self.write_leases.recall_range(inode)
 
     async def _recall_leases(self, inode: int) -> None:
         await self.write_leases.recall_range(inode)

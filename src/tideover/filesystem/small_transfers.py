@@ -17,6 +17,7 @@ from tideover.filesystem import kernel_protocol as fuse
 from tideover.filesystem import transfer_kernel as kernel
 from tideover.filesystem.records import MAX_FILE_BYTES, is_private
 from tideover.filesystem.row_patterns import RowPattern
+from tideover.filesystem.waiting_kernel import MASK_BYTES, MAX_CPU_COUNT, Waiter
 from tideover.native.build import FILE_TRANSFERS
 from tideover.native.structures import Int64Array
 from tideover.paging.library import get_function
@@ -81,6 +82,10 @@ class SmallTransfers:
         self._memory = memoryview(mmap.mmap(-1, byte_count, flags=mmap.MAP_PRIVATE))
         self._address = _get_address(self._memory)
         self._table = kernel.Table.create()
+        self._table.waiter = self._waiter = Waiter.create()
+        self._bound_tids, self._mask = array.array("q", [0]) * MAX_CPU_COUNT, bytearray(MASK_BYTES)
+        self._waiter.bound_tids = Int64Array(self._bound_tids.buffer_info()[0])
+        self._waiter.own_mask = _get_address(self._mask)
         self._table.buckets = Int64Array(self._address)
         self._table.log_limit = self._address + self._log_offset + LOG_BYTES
         self._ranges = array.array("q", bytes(16 * kernel.MAX_WRITE_COUNT))
@@ -89,8 +94,14 @@ class SmallTransfers:
         self._clear_table()
 
     def set_descriptors(self, device_descriptor: int, epoll_descriptor: int) -> None:
-        self._table.device_descriptor = device_descriptor
-        self._table.epoll_descriptor = epoll_descriptor
+        self._waiter.device_descriptor = device_descriptor
+        self._waiter.epoll_descriptor = epoll_descriptor
+
+    def set_bound_thread(self, cpu: int, tid: int) -> None:
+        """Record the thread that is bound to `cpu`, or with 0 that none is."""
+        if cpu < MAX_CPU_COUNT:
+            self._bound_tids[cpu] = tid
+            self._waiter.cpu_count = max(self._waiter.cpu_count, cpu + 1)
 
     def serve(self, timeout_ms: int) -> memoryview | bool:
         """Return the next request that needs its handler, after `finish`. It must be copied.

@@ -5,10 +5,10 @@ A request is read straight into a log. A write stays there, linked to its slot, 
 """
 
 import os
-import select
 
 from tideover.filesystem import kernel_protocol as fuse
 from tideover.filesystem.records import MAX_FILE_BYTES, PRIVATE_BIT
+from tideover.filesystem.waiting_kernel import Waiter, record_call, stop_following, wait_for_events
 from tideover.native import libc
 from tideover.native.functions import (
     allocate_on_stack,
@@ -18,7 +18,7 @@ from tideover.native.functions import (
     copy_bytes,
     native,
 )
-from tideover.native.structures import Int16, Int32, Int64Array, Structure, UInt32, get_size
+from tideover.native.structures import Int64Array, Structure, UInt32, get_size
 from tideover.support.call_numbers import Call
 
 CACHED_HANDLE_BIT = 1 << 62
@@ -30,11 +30,10 @@ REQUEST_BYTES = fuse.MAX_TRANSFER_BYTES + 4096
 IS_IDLE, HAS_EVENTS, IS_FULL = 0, 1, 2
 # The requests that are served before other ready events.
 _MAX_BATCH_COUNT = 32
-_SPIN_NS, _MIN_SHORT_WAIT_COUNT, _BACKOFF_FACTOR = 200_000, 3, 20
 _READ_CALL, _WRITEV_CALL = int(Call.READ), int(Call.WRITEV)
 _READ, _WRITE = int(fuse.Opcode.READ), int(fuse.Opcode.WRITE)
 _WRITE_CACHE, _READ_LOCKOWNER = fuse.WRITE_CACHE, fuse.READ_LOCKOWNER
-_O_APPEND, _POLLIN, _CLOCK_REALTIME = os.O_APPEND, select.POLLIN, 0
+_O_APPEND, _CLOCK_REALTIME = os.O_APPEND, 0
 _OUT_HEADER_BYTES = fuse.OUT_HEADER.size
 
 
@@ -49,7 +48,7 @@ class Transfer(Structure):
     unique: int
     node_id: int
     credentials: int
-    pid: int
+    pid: UInt32
     handle: int
     offset: int
     size: UInt32
@@ -98,28 +97,15 @@ class Table(Structure):
         request: The end of the log, which has the request that `serve_requests` returns.
         log_limit: The log is full once `request` is beyond this.
         is_stale: That request is a read whose result a logged write may change.
-        spin_start_ns: No wait spins before this time, since another thread has taken the core.
     """
 
-    device_descriptor: int
-    epoll_descriptor: int
+    waiter: Waiter
     buckets: Int64Array
     free_address: int
     request: Transfer
     log_limit: int
     remaining_bytes: int
     is_stale: int
-    short_wait_count: int
-    spin_start_ns: int
-
-
-class _PollEntries(Structure):
-    device_descriptor: Int32
-    device_events: Int16
-    device_result: Int16
-    epoll_descriptor: Int32
-    epoll_events: Int16
-    epoll_result: Int16
 
 
 _TRANSFER_BYTES, SLOT_BYTES, FILE_BYTES = get_size(Transfer), get_size(Slot), get_size(File)
@@ -129,52 +115,34 @@ assert fuse.IN_HEADER.size + fuse.TRANSFER_IN.size == _TRANSFER_BYTES
 @callback
 def serve_requests(table: Table, timeout_ms: int) -> int:
     """Return at the first request without a slot. A negative `timeout_ms` never ends."""
-    entries = _PollEntries(allocate_on_stack(16))
-    entries.device_descriptor = table.device_descriptor
-    entries.epoll_descriptor = table.epoll_descriptor
-    entries.device_events = entries.epoll_events = _POLLIN
+    result = _serve_until_event(table, table.waiter, timeout_ms)
+    stop_following(table.waiter)
+    return result
+
+
+@native
+def _serve_until_event(table: Table, waiter: Waiter, timeout_ms: int) -> int:
     end_ns, batch_count = libc.get_nanoseconds() + timeout_ms * 1_000_000, 0
     while table.request <= table.log_limit:
-        if _wait_for_events(table, entries, timeout_ms) <= 0:
+        request = table.request
+        if wait_for_events(waiter, timeout_ms) <= 0:
             return IS_IDLE
-        if not entries.device_result:
+        if not waiter.device_result:
             return HAS_EVENTS
-        size = call_system(
-            _READ_CALL, table.device_descriptor, table.request, REQUEST_BYTES, 0, 0, 0
-        )
-        if size < 0 or not serve_request(table):
+        size = call_system(_READ_CALL, waiter.device_descriptor, request, REQUEST_BYTES, 0, 0, 0)
+        if size < 0:
+            return size
+        is_transfer = request.opcode == _READ or request.opcode == _WRITE
+        record_call(waiter, int(request.pid) if is_transfer else 0)
+        if not serve_request(table):
             return size
         if timeout_ms > 0:
             timeout_ms = max(0, (end_ns - libc.get_nanoseconds() + 999_999) // 1_000_000)
-        if entries.epoll_result or timeout_ms == 0:
+        if waiter.epoll_result or timeout_ms == 0:
             batch_count += 1
             if batch_count == _MAX_BATCH_COUNT:
                 return HAS_EVENTS
     return IS_FULL
-
-
-@native
-def _wait_for_events(table: Table, entries: _PollEntries, timeout_ms: int) -> int:
-    """Spin first, if the last waits were short and no other thread needs this core.
-
-    The wake-up of a halted virtual CPU takes several times as long as a request.
-    """
-    count = int(libc.poll(entries, 2, 0))
-    if count or not timeout_ms:
-        return count
-    start_ns = now_ns = libc.get_nanoseconds()
-    if table.short_wait_count >= _MIN_SHORT_WAIT_COUNT:
-        while not count and table.spin_start_ns <= now_ns < start_ns + _SPIN_NS:
-            libc.sched_yield()
-            last_ns, now_ns = now_ns, libc.get_nanoseconds()
-            if now_ns - last_ns > _SPIN_NS:
-                table.spin_start_ns = now_ns + min(_BACKOFF_FACTOR * (now_ns - last_ns), 10**9)
-            count = libc.poll(entries, 2, 0)
-    if not count:
-        count = libc.poll(entries, 2, timeout_ms)
-    is_short = libc.get_nanoseconds() - start_ns < _SPIN_NS
-    table.short_wait_count = table.short_wait_count + 1 if is_short else 0
-    return count
 
 
 @callback
@@ -183,9 +151,8 @@ def serve_request(table: Table) -> int:
     request, table.is_stale = table.request, 0
     if request.opcode != _READ and request.opcode != _WRITE:
         return 0
-    file = _find_file(
-        table, request.node_id
-    )  # Only a directory has a node id that is not its inode.
+    # Only a directory has a node id that is not its inode.
+    file = _find_file(table, request.node_id)
     if not file or (request.handle & CACHED_HANDLE_BIT and not file.inode & PRIVATE_BIT):
         return 0
     if request.opcode == _READ:
@@ -261,7 +228,7 @@ def _send_reply(table: Table, unique: int, address: int, size: int) -> None:
     words = Int64Array(allocate_on_stack(48))  # The vector, and `fuse_out_header`.
     words[0], words[1], words[2], words[3] = words + 32, _OUT_HEADER_BYTES, address, size
     words[4], words[5] = _OUT_HEADER_BYTES + size, unique
-    call_system(_WRITEV_CALL, table.device_descriptor, words, 2, 0, 0, 0)
+    call_system(_WRITEV_CALL, table.waiter.device_descriptor, words, 2, 0, 0, 0)
 
 
 @native

@@ -203,14 +203,16 @@ class WriteLeases:
             await self._call(holder, self.recall_lease, inode, lease_id)
             self._remove_grant(inode, lease_id)
 
-        if grants := self._grants.get(inode):
-            await gather_results(
-                [
-                    recall_grant(holder, lease_id)
-                    for lease_id, (holder, pattern) in grants.items()
-                    if pattern.overlaps_range(start, end)
-                ]
-            )
+        if inode in self._grants and (grants := self.list_grants(inode, start, end)):
+            await gather_results([recall_grant(*grant) for grant in grants])
+
+    def list_grants(self, inode: int, start: int, end: int) -> list[tuple[int, int]]:
+        """Return the holder and the id of each lease that has a byte of the range."""
+        return [
+            (holder, lease_id)
+            for lease_id, (holder, pattern) in self._grants.get(inode, {}).items()
+            if pattern.overlaps_range(start, end)
+        ]
 
     @remote
     async def accept_lease(

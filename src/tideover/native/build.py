@@ -44,7 +44,7 @@ RANGES = Library(
 )
 FILE_TRANSFERS = Library(
     "file_transfers",
-    ("filesystem/transfer_kernel.py", "filesystem/kernel_protocol.py", "filesystem/records.py"),
+    ("filesystem/*_kernel.py", "filesystem/kernel_protocol.py", "filesystem/records.py"),
 )
 _PAGING_PATTERNS = ("paging/kernel/*.py", "paging/lowering.py", "paging/slots.py")
 _X86_VARIANTS = (

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+from tideover.filesystem.call_control import Command, send_command
 from tideover.supervisor.reservation import CoreReservation
 from tideover.support import procfs
 from tideover.support.ticks import get_tick_delay
@@ -50,6 +51,7 @@ class CoreBinding:
         self._ranks: dict[int, _Rank] = {}
         self._checked_time = 0.0
         self._reported_cpus: tuple[int, ...] = ()
+        self._announced_pids: dict[int, int] = {}  # By CPU, as the file server knows them.
         self._is_suspended = False
 
     def update(self) -> None:
@@ -73,6 +75,15 @@ class CoreBinding:
         if cpus != self._reported_cpus:
             self._reported_cpus = cpus
             self._report(cpus)
+        self._announce_bindings()
+
+    def _announce_bindings(self) -> None:
+        """The file server serves a burst of calls on their thread's core."""
+        pids = {rank.cpu: pid for pid, rank in self._ranks.items() if rank.cpu is not None}
+        for cpu in {cpu for cpu, _ in pids.items() ^ self._announced_pids.items()}:
+            with contextlib.suppress(OSError):  # The server has ended, or there is none.
+                send_command(Command.SET_BOUND_THREAD, pids.get(cpu, 0), cpu)
+        self._announced_pids = pids
 
     def suspend(self) -> None:
         """Leave the bindings as they are, while the ranks are frozen. A capture uses them."""
