@@ -1,8 +1,6 @@
-"""Open bug: each query of a group or a topology is a request to the supervisor."""
+"""USER-7: no repeated query of a group or a topology is a request to the supervisor."""
 
 from unittest.mock import patch
-
-import pytest
 
 from tests.data_plane.harness import run_ranks
 from tests.known_issues.support import compile_source
@@ -32,7 +30,6 @@ int main(int argc, char **argv) {
 """
 
 
-@pytest.mark.xfail(strict=True, reason="USER-7: queries make NWChem 50 times slower")
 def test_rank_answers_repeated_queries_itself(tmp_path):
     with patch.object(MpiService, "_serve", autospec=True, side_effect=MpiService._serve) as serve:
         run_ranks([compile_source(tmp_path, QUERIES), REPEAT_COUNT], 1)
