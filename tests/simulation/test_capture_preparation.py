@@ -1,4 +1,4 @@
-"""A periodic cut waits, within a bound, for the nodes that allocate its slots."""
+"""Grown ranks are saved soon, once their nodes have allocated the slots or a timeout has passed."""
 
 import math
 
@@ -12,8 +12,8 @@ from tideover.protocol import events, history
 from tideover.protocol.coordinator.cut_schedule import FIRST_CUT_SECONDS, MAX_PREPARATION_SECONDS
 
 
-def find_second_cut_time(monkeypatch, preparation_end_time, max_loss_seconds):
-    """The first cut precedes the launch. Only one node prepares."""
+def list_cut_times(monkeypatch, start_time, end_time, max_loss_seconds):
+    """Omit the cut before the launch. Only one node prepares."""
     original_init = host.Host.__init__
 
     def init_host(self, world, index, *arguments):
@@ -21,7 +21,7 @@ def find_second_cut_time(monkeypatch, preparation_end_time, max_loss_seconds):
         handle = self.machine.handle
 
         def handle_event(event, now):
-            if isinstance(event, events.Sampled) and world.now < preparation_end_time:
+            if isinstance(event, events.Sampled) and start_time <= world.now < end_time:
                 costs = msgspec.structs.replace(event.measurements, is_preparing=index == 1)
                 event = msgspec.structs.replace(event, measurements=costs)
             return handle(event, now)
@@ -30,22 +30,23 @@ def find_second_cut_time(monkeypatch, preparation_end_time, max_loss_seconds):
 
     monkeypatch.setattr(host.Host, "__init__", init_host)
     settings = {"checkpoint_interval_seconds": None, "max_loss_seconds": max_loss_seconds}
-    world = run_scenario(Scenario(step_count=150, boundary_stride=0, settings=settings))
+    world = run_scenario(Scenario(step_count=200, boundary_stride=0, settings=settings))
     phases = select_entries(world, history.PhaseStarted)
-    return [entry.time for entry in phases if entry.phase == "snapshot"][1]
+    return [entry.time for entry in phases if entry.phase == "snapshot"][1:]
 
 
 @pytest.mark.parametrize(
-    ("preparation_end_time", "max_loss_seconds", "expected_time"),
+    ("start_time", "end_time", "max_loss_seconds", "expected_times"),
     [
-        (0, 600, FIRST_CUT_SECONDS),
-        (20, 600, 20),
-        (math.inf, 600, FIRST_CUT_SECONDS + MAX_PREPARATION_SECONDS),
-        (math.inf, 30, 0.8 * 30),
+        (0, 0, 600, [FIRST_CUT_SECONDS]),
+        (5, 20, 600, [20]),
+        (20, 25, 600, [FIRST_CUT_SECONDS, 25]),
+        (5, math.inf, 600, [5 + MAX_PREPARATION_SECONDS]),
+        (5, math.inf, 30, [0.8 * 30]),
     ],
 )
-def test_cut_waits_for_preparation(
-    monkeypatch, preparation_end_time, max_loss_seconds, expected_time
+def test_cut_follows_preparation(
+    monkeypatch, start_time, end_time, max_loss_seconds, expected_times
 ):
-    cut_time = find_second_cut_time(monkeypatch, preparation_end_time, max_loss_seconds)
-    assert cut_time == pytest.approx(expected_time, abs=3)
+    times = list_cut_times(monkeypatch, start_time, end_time, max_loss_seconds)
+    assert [time for time in times if time < 40] == pytest.approx(expected_times, abs=3)

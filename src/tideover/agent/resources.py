@@ -86,14 +86,11 @@ class NodeResources:
 
     @property
     def is_preparing(self) -> bool:
-        """Whether the ranks have grown, and the slots for their capture are not resident yet."""
-        cache = self._context.cache
-        growth_bytes = self.rank_bytes - self._reserved_rank_bytes
-        if self.is_restoring or growth_bytes <= MIN_GROWTH_SHARE * self.rank_bytes:
+        """Whether the ranks have doubled, and the slots for their capture are not resident yet."""
+        if self.is_restoring or self.rank_bytes <= 2 * self._reserved_rank_bytes:
             return False
-        return min(growth_bytes, self.rank_bytes - cache.count_own_bytes()) > (
-            MIN_AWAITED_GROWTH_BYTES
-        )
+        known_bytes = max(self._reserved_rank_bytes, self._context.cache.count_own_bytes())
+        return self.rank_bytes - known_bytes > max(known_bytes, MIN_AWAITED_GROWTH_BYTES)
 
     async def run(self) -> None:
         """Sample until cancelled."""

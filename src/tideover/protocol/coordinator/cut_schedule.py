@@ -21,6 +21,7 @@ from tideover.protocol.records import Commit
 from tideover.protocol.takeover_policy import may_finish_late
 
 # The first commit precedes the launch. The next measures the costs, and finds any obstacle early.
+# So does one after the ranks' memory has doubled, which many programs allocate only later.
 FIRST_CUT_SECONDS = 10.0
 # A periodic cut waits up to this long for nodes that allocate its slots while their ranks run.
 MAX_PREPARATION_SECONDS = 30.0
@@ -45,11 +46,16 @@ class CutSchedule:
     _loss_bound: LossBound
     _progress: CutProgress
     _has_warned: bool = False
+    _is_preparing: bool = False
+    _grown_at: float = -math.inf  # When the first node began its latest preparation.
 
     def schedule_cut(self) -> None:
         """Start a cut if one is due, and end a hold or a switch that nothing needs."""
         checkpoints = self._checkpoints
         self._warn_of_interval_limit()
+        if self._costs.highest.is_preparing and not self._is_preparing:
+            self._grown_at = self._environment.now
+        self._is_preparing = self._costs.highest.is_preparing
         if checkpoints.switch is not None:
             self._watch_switch(checkpoints.switch)
         if checkpoints.switch is None:
@@ -192,10 +198,11 @@ class CutSchedule:
         """A periodic checkpoint may wait for the hold of a takeover, or for room in the caches."""
         environment = self._environment
         age_seconds = environment.now - self._checkpoints.started_at
-        is_first_due = newest.cut_number <= 1 and not newest.is_boundary
+        is_automatic = environment.parameters.checkpoint_interval_seconds is None
+        has_grown = is_automatic and self._grown_at > self._checkpoints.started_at
+        is_first_due = has_grown or (newest.cut_number <= 1 and not newest.is_boundary)
         interval_seconds = self._checkpoints.get_interval()
-        due_seconds = min(interval_seconds, FIRST_CUT_SECONDS if is_first_due else math.inf)
-        if age_seconds < due_seconds:
+        if age_seconds < min(interval_seconds, FIRST_CUT_SECONDS if is_first_due else math.inf):
             return False
         if self._map.is_blocked():  # It would interrupt the diagnosis of a deadlock.
             return False
@@ -206,8 +213,8 @@ class CutSchedule:
                 environment.parameters, self._costs.latency_seconds
             )
         awaits_slots = (
-            self._costs.highest.is_preparing
-            and age_seconds < due_seconds + MAX_PREPARATION_SECONDS
+            self._is_preparing
+            and environment.now < self._grown_at + MAX_PREPARATION_SECONDS
             and not self._takeovers.list_warned_owners()
         )
         return not (awaits_slots or self._takeovers.list_ready_groups()) or (
