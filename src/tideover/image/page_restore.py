@@ -17,7 +17,9 @@ from tideover.image.state import Restoration
 from tideover.native.structures import Int64Array, get_fields, get_size
 from tideover.paging.kernel import restore_job
 from tideover.paging.kernel.capture_writer import IndexArray
+from tideover.paging.kernel.disk_reads import DISK_READS_BYTES
 from tideover.paging.kernel.restore_job import RestoreJob
+from tideover.support.alignment import round_up
 from tideover.support.libc import PAGE_SIZE, Call
 from tideover.tracing.batch import CONTROL_ADDRESSES, STACK_COUNT, CallBatch
 from tideover.tracing.stopped import StoppedProcess, StoppedThread, run_batches
@@ -60,9 +62,9 @@ def restore_pages(spaces: Sequence[MappedSpace], restoration: Restoration) -> in
     share = sum(writer.page_count for writer in writers) // len(os.sched_getaffinity(0))
     share = max(share, 4 * restore_job.CLAIMED_PAGE_COUNT)
     for writer in writers:
-        writer.prepare_job()
+        writer.prepare_job(share)
     restoration.calls.run()
-    run_batches(pair for writer in writers for pair in writer.start_job(share))
+    run_batches(pair for writer in writers for pair in writer.start_job())
     missing: dict[int, array[int]] = {}
     incomplete = [writer for writer in writers if writer.finish_job(missing)]
     if incomplete:
@@ -115,16 +117,21 @@ class _ProcessWriter:
         page_count = (end - start) // PAGE_SIZE
         self._runs += _RUN.pack(start, page_count, first_page, content)
 
-    def prepare_job(self) -> None:
-        """Queue the calls that clear the kept pages outside the runs, and map the job's memory."""
-        _, areas, kept_ranges = self._space
+    def prepare_job(self, share: int) -> None:
+        """Queue the calls that clear the kept pages outside the runs, and map the job's memory.
+
+        The job gets one thread for each `share` of pages.
+        """
+        process, areas, kept_ranges = self._space
+        thread_count = min(max(1, round(self.page_count / share)), STACK_COUNT)
+        self._threads = [*process.threads.values()][:thread_count]
         batch = self._pass_store()
         for area in areas:
             if area.start in kept_ranges:
                 runs = [(run.offset, run.offset + run.page_count * PAGE_SIZE) for run in area.pages]
                 for start, end in list_gaps((area.start, area.end), runs):
                     batch.add_call(Call.MADVISE, start, end - start, mmap.MADV_DONTNEED)
-        size = self._get_indices_address() + 4 * self.page_count - _JOB_ADDRESS
+        size = self._get_scratch_address() + len(self._threads) * DISK_READS_BYTES - _JOB_ADDRESS
         flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _MAP_FIXED | _MAP_NORESERVE
         batch.add_call(Call.MMAP, _JOB_ADDRESS, size, _READ_WRITE, flags, -1, 0)
         file = self._sections.files[self._section]
@@ -132,8 +139,8 @@ class _ProcessWriter:
             batch, _SECTION_ADDRESS, file.size, restore_job.SECTION_DESCRIPTOR, file.offset
         )
 
-    def start_job(self, share: int) -> Iterator[tuple[StoppedThread, CallBatch]]:
-        """Yield the batch of each thread, one for each `share` of pages."""
+    def start_job(self) -> Iterator[tuple[StoppedThread, CallBatch]]:
+        """Yield the batch of each thread."""
         process, reader, store = self._space.process, self._reader, self._sections.store
         digests = _SECTION_ADDRESS + reader.stored_count * PAGE_SIZE
         stored_indices = digests + reader.digests.nbytes
@@ -146,13 +153,13 @@ class _ProcessWriter:
             job.locations = Int64Array(_TABLE_ADDRESS + store.table_offsets[self._section])
         job.missing_addresses = Int64Array(_RUNS_ADDRESS + len(self._runs))
         job.missing_indices = IndexArray(self._get_indices_address())
+        job.scratch = self._get_scratch_address()
         process.write_memory(_JOB_ADDRESS, ctypes.string_at(job, _JOB_BYTES) + self._runs)
         batch, run_count = CallBatch(), len(self._runs) // _RUN.size
         batch.add_function_call(
             restore_job.restore_own_pages, _JOB_ADDRESS, _RUNS_ADDRESS, run_count
         )
-        thread_count = min(max(1, round(self.page_count / share)), STACK_COUNT)
-        return ((thread, batch) for thread in [*process.threads.values()][:thread_count])
+        return ((thread, batch) for thread in self._threads)
 
     def finish_job(self, missing: dict[int, "array[int]"]) -> bool:
         """Add the digests that the store lacks to `missing`, and return whether there are any."""
@@ -188,6 +195,9 @@ class _ProcessWriter:
 
     def _get_indices_address(self) -> int:
         return _RUNS_ADDRESS + len(self._runs) + 8 * self.page_count
+
+    def _get_scratch_address(self) -> int:
+        return round_up(self._get_indices_address() + 4 * self.page_count, PAGE_SIZE)
 
 
 def _add_map_call(batch: CallBatch, address: int, size: int, descriptor: int, offset: int) -> None:

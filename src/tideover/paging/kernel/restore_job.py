@@ -24,6 +24,15 @@ from tideover.native.structures import (
 )
 from tideover.paging.kernel.capture_writer import NO_INDEX, IndexArray
 from tideover.paging.kernel.compression import Bytes, expand_page
+from tideover.paging.kernel.disk_reads import (
+    DISK_READS_BYTES,
+    MAX_READ_COUNT,
+    DiskReads,
+    add_disk_read,
+    create_disk_reads,
+    finish_disk_reads,
+    transfer_all,
+)
 from tideover.paging.kernel.hashing import (
     DIGEST_BYTES,
     PAGE_BYTES,
@@ -31,7 +40,7 @@ from tideover.paging.kernel.hashing import (
     hash_page,
     is_same_digest,
 )
-from tideover.paging.kernel.store_io import get_packed_offset, transfer_all
+from tideover.paging.kernel.store_io import get_packed_offset
 from tideover.paging.slots import DISK_SLOT, MIN_PACKED, MISSING, SIZE_SHIFT, SLOT_MASK, ZEROS
 from tideover.support.call_numbers import Call
 
@@ -40,7 +49,7 @@ ZERO_CONTENT, FILE_CONTENT = 0, 1
 # The descriptors of the process.
 SECTION_DESCRIPTOR, TABLE_DESCRIPTOR, MEMORY_DESCRIPTOR, DISK_DESCRIPTOR = 0, 1, 2, 3
 CLAIMED_PAGE_COUNT = 2048  # By one thread at a time.
-_BLOCK_PAGE_COUNT = 512  # For one read of the disk, or of the residency.
+_BLOCK_PAGE_COUNT = 512  # For one read of the residency.
 _CACHED_PAGE_COUNT = 64  # So many pages are read from memory, and then hashed in the L2 cache.
 _ZERO_FIRST_WORD: int
 _ZERO_SECOND_WORD: int
@@ -80,6 +89,7 @@ class RestoreJob(Structure):
         error: The negated error number of any thread. It is `EBADMSG` for a wrong digest.
         section_offset: Of the section in its file.
         locations: The store's, for each digest.
+        scratch: The free part of the memory that has `DISK_READS_BYTES` for each thread.
     """
 
     claimed_count: int
@@ -94,6 +104,7 @@ class RestoreJob(Structure):
     locations: Int64Array
     missing_addresses: Int64Array
     missing_indices: IndexArray
+    scratch: int
 
 
 class Read(Structure):
@@ -105,11 +116,12 @@ class Read(Structure):
     page_count: int
     is_unpopulated: bool
     indices: IndexArray
+    disk_reads: DiskReads
 
 
-_RUN_BYTES, _READ_BYTES, _READ_INDEX_BYTES = get_size(Run), get_size(Read), 4 * _BLOCK_PAGE_COUNT
-_KEPT_OFFSET, _MISSING_OFFSET = (
-    get_fields(RestoreJob)[name][0] for name in ("kept_count", "missing_count")
+_RUN_BYTES, _READ_BYTES, _READ_INDEX_BYTES = get_size(Run), get_size(Read), 4 * _CACHED_PAGE_COUNT
+_KEPT_OFFSET, _MISSING_OFFSET, _SCRATCH_OFFSET = (
+    get_fields(RestoreJob)[name][0] for name in ("kept_count", "missing_count", "scratch")
 )
 
 
@@ -163,6 +175,18 @@ def _finish_read(job: RestoreJob, read: Read) -> None:
 
 
 @native
+def _finish_disk_reads(job: RestoreJob, reads: DiskReads) -> None:
+    page_count, digest = reads.count, Digest(allocate_on_stack(DIGEST_BYTES))
+    error = finish_disk_reads(reads)
+    for ordinal in range(0 if error else page_count):
+        hash_page(reads.targets[ordinal], digest)
+        if not is_same_digest(digest, Digest(job.digests + reads.tags[ordinal] * DIGEST_BYTES)):
+            error = -_EBADMSG
+    if error:
+        job.error = error
+
+
+@native
 def _expand_page(job: RestoreJob, location: int, address: int, index: int) -> None:
     buffer, size = Bytes(allocate_on_stack(PAGE_BYTES)), (location >> SIZE_SHIFT) % PAGE_BYTES
     error = transfer_all(_PREAD64, MEMORY_DESCRIPTOR, buffer, size, get_packed_offset(location))
@@ -178,8 +202,8 @@ def _expand_page(job: RestoreJob, location: int, address: int, index: int) -> No
 
 @native
 def _write_page(job: RestoreJob, read: Read, address: int, index: int) -> None:
-    """Write the page of the digest `index`, at the latest in the next `_finish_read`."""
-    descriptor, max_page_count = SECTION_DESCRIPTOR, _CACHED_PAGE_COUNT
+    """Write the page of the digest `index`, at the latest when both kinds of read finish."""
+    descriptor = SECTION_DESCRIPTOR
     offset = job.section_offset + job.stored_indices[index] * PAGE_BYTES
     if job.stored_indices[index] == NO_INDEX:
         location = job.locations[index] if job.locations else MISSING
@@ -193,12 +217,15 @@ def _write_page(job: RestoreJob, read: Read, address: int, index: int) -> None:
         if location >= MIN_PACKED:
             _expand_page(job, location, address, index)
             return
-        descriptor, offset = MEMORY_DESCRIPTOR, (location & SLOT_MASK) * PAGE_BYTES
         if location & DISK_SLOT:
-            descriptor, max_page_count = DISK_DESCRIPTOR, _BLOCK_PAGE_COUNT
+            add_disk_read(read.disk_reads, location & SLOT_MASK, address, index)
+            if read.disk_reads.count == MAX_READ_COUNT:
+                _finish_disk_reads(job, read.disk_reads)
+            return
+        descriptor, offset = MEMORY_DESCRIPTOR, location * PAGE_BYTES
     size = read.page_count * PAGE_BYTES
     is_adjacent = address == read.address + size and offset == read.offset + size
-    if not is_adjacent or descriptor != read.descriptor or read.page_count >= max_page_count:
+    if not is_adjacent or descriptor != read.descriptor or read.page_count >= _CACHED_PAGE_COUNT:
         _finish_read(job, read)
         read.descriptor, read.offset, read.address = descriptor, offset, address
     read.indices[read.page_count] = index
@@ -244,6 +271,8 @@ def restore_own_pages(job: RestoreJob, runs: int, run_count: int) -> int:
     read = Read(allocate_on_stack(_READ_BYTES))
     read.indices = IndexArray(allocate_on_stack(_READ_INDEX_BYTES))
     read.descriptor = read.offset = read.address = read.page_count = 0
+    scratch = add_atomically(job + _SCRATCH_OFFSET, DISK_READS_BYTES)
+    read.disk_reads = create_disk_reads(scratch, DISK_DESCRIPTOR)
     start = end = run_start = 0
     for run_index in range(run_count):
         run = Run(runs + run_index * _RUN_BYTES)
@@ -257,6 +286,7 @@ def restore_own_pages(job: RestoreJob, runs: int, run_count: int) -> int:
             _restore_pages(job, read, run, start - run_start, min(end, run_end) - run_start)
             start = min(end, run_end)
         run_start = run_end
+    _finish_disk_reads(job, read.disk_reads)
     return 0
 
 
@@ -267,8 +297,10 @@ def restore_missing_pages(job: RestoreJob) -> int:
     read.indices = IndexArray(allocate_on_stack(_READ_INDEX_BYTES))
     read.descriptor = read.offset = read.address = read.page_count = 0
     read.is_unpopulated = False
+    read.disk_reads = create_disk_reads(job.scratch - DISK_READS_BYTES, DISK_DESCRIPTOR)
     count, job.missing_count = job.missing_count, 0
     for position in range(count):
         _write_page(job, read, job.missing_addresses[position], job.missing_indices[position])
     _finish_read(job, read)
+    _finish_disk_reads(job, read.disk_reads)
     return 0
