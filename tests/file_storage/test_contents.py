@@ -74,6 +74,44 @@ async def test_random_operations_equal_those_on_arrays(job, monkeypatch, seed, d
         assert await group.contents.read(inode, 0, file_bytes) == expected
 
 
+def update_column(contents, inode, column, data, row_count=4):
+    """Write every `row_count`th byte of the first block, from `column` on."""
+
+    def change_bytes(buffer, index):
+        buffer[index : index + len(data) - column : row_count] = data[column::row_count]
+        return len(data) // row_count
+
+    return contents.update(inode, column, len(data) - column, change_bytes)
+
+
+async def test_concurrent_updates_of_a_stored_block_lose_no_byte(job):
+    """After a restore they wait for the store. The last column is a gap."""
+    group, expected, data = await job.start(), bytearray(create_data(MIB)), create_data(MIB, 1)
+    await group.contents.write(1, 0, bytes(expected))
+    await wait_for_uploads(job)
+    group = await job.restore(await job.take_checkpoint())
+    assert await group.contents.read_block(1, 0) == expected
+    group = await job.restore(await job.take_checkpoint())
+    await asyncio.gather(*(update_column(group.contents, 1, column, data) for column in range(2)))
+    for column in range(3):
+        expected[column::4] = data[column::4]
+        if column:
+            await update_column(group.contents, 1, column, data)
+            assert await group.contents.read_block(1, 0) == expected
+
+
+async def test_blocks_that_writers_complete_late_are_stored_once(job):
+    group, blocks = await job.start(), [create_data(MIB, seed) for seed in range(40)]
+    add_chunk, sizes = group.link._pool.add, []
+    group.link._pool.add = lambda data: sizes.append(len(data)) or add_chunk(data)
+    for column in range(4):
+        for inode, data in enumerate(blocks):
+            await update_column(group.contents, inode, column, data)
+    assert 20 < len(sizes) < 40
+    await job.take_checkpoint()
+    assert sizes == [MIB] * 40
+
+
 async def test_concurrent_strided_writers_lose_no_byte(job, monkeypatch):
     monkeypatch.setattr(content_store, "MAX_DIRTY_BYTES", 2000)
     monkeypatch.setattr(content_store, "MAX_EXTENT_COUNT", 20)

@@ -191,8 +191,12 @@ class RangeRequests:
                 ranges = part.iterate_ranges()
                 results.append(b"".join([await contents.read(inode, *item) for item in ranges]))
                 continue
-            span = await contents.read(inode, part.offset, part.end - part.offset)
-            self._copy_data(part, data := bytearray(part.byte_count), span, 0, is_packing=True)
+            if part.end - part.offset > max(BLOCK_BYTES // 4, 2 * part.byte_count):
+                span = await contents.read_block(inode, part.offset // BLOCK_BYTES)
+                index = part.offset % BLOCK_BYTES
+            else:
+                span, index = await contents.read(inode, part.offset, part.end - part.offset), 0
+            self._copy_data(part, data := bytearray(part.byte_count), span, index, is_packing=True)
             results.append(bytes(data))
         return results
 
@@ -216,11 +220,12 @@ class RangeRequests:
         span: bytes | bytearray,
         index: int,
         is_packing: bool = False,
-    ) -> None:
-        """`span` has the file's bytes from `part.offset` on at `index`."""
+    ) -> int:
+        """`span` has the file's bytes from `part.offset` on at `index`. Return those of `data`."""
         assert len(data) == part.byte_count and len(span) >= index + part.end - part.offset
         ranges, origin = part.ranges, _get_address(span) + index - part.offset
         self._copy_part(_get_address(ranges), len(ranges), origin, _get_address(data), is_packing)
+        return len(data)
 
 
 def _group_by_owner(parts: list[Part], extents: list[Extent]) -> dict[int, list[int]]:

@@ -5,7 +5,8 @@ from typing import NamedTuple
 
 from tideover.filesystem.records import STRIPE_BYTES
 
-_GROWTH_FACTOR, _MIN_ROW_COUNT = 3, 8
+_GROWTH_FACTOR, _MIN_ROW_COUNT, _MAX_RUN_COUNT = 3, 8, 64
+_Run = tuple[int, int, int]  # The size of the first write, the gap, and the bytes of all writes.
 
 
 class RowPattern(NamedTuple):
@@ -42,7 +43,8 @@ class RowPattern(NamedTuple):
 class RowPredictor:
     """A *run* is a sequence of writes with one `gap` between them. With a gap, they have one size.
 
-    A new run is expected to be like the last one, also in another file.
+    A new run is expected to be like the one that has followed such a run as the last before, as
+    across the chunks of HDF5, or else like the last one. That holds also in another file.
     """
 
     inode: int = 0
@@ -51,6 +53,9 @@ class RowPredictor:
     gap: int = -1
     run_bytes: int = 0
     last_run_bytes: int = 0
+    first_size: int = 0
+    last_run: _Run = (0, 0, 0)
+    next_runs: dict[_Run, _Run] = dataclasses.field(default_factory=dict)
 
     def record_writes(self, end: int, byte_count: int) -> None:
         """Predicted writes have continued the run up to `end`."""
@@ -60,9 +65,19 @@ class RowPredictor:
         """Record a write, and return the next ones."""
         gap = offset - self.end if inode == self.inode else -1
         is_similar = self.gap == 0 or (self.gap > 0 and size == self.size)
+        is_continued = is_similar and gap == self.gap
+        if not is_continued and self.run_bytes >= 3 * self.first_size > 0:
+            if len(self.next_runs) == _MAX_RUN_COUNT:
+                self.next_runs.clear()
+            run = self.next_runs[self.last_run] = self.first_size, self.gap, self.run_bytes
+            self.last_run = run
+        next_size, *next_run = self.next_runs.get(self.last_run, (0, 0, 0))
         self.inode, self.end, self.size = inode, offset + size, size
-        if is_similar and gap == self.gap:
+        self.first_size = self.first_size if is_continued else size
+        if is_continued:
             self.run_bytes += size
+        elif size == next_size and self.run_bytes > size:
+            self.run_bytes, (self.gap, self.last_run_bytes) = size, next_run
         elif is_similar and self.run_bytes >= 3 * size:
             self.run_bytes, self.last_run_bytes = size, self.run_bytes
         else:

@@ -30,6 +30,10 @@ from tideover.filesystem.records import SystemCallError
 from tideover.filesystem.tables import TableSet
 
 MAX_DIRTY_BYTES = 16 << 20
+# The limit for `update`. The ranks that share a block reach it at different times, and each one
+# that finds it sealed has it read, hashed and stored again.
+MAX_INCOMPLETE_BYTES = 128 << 20
+MAX_CACHED_BLOCK_COUNT = 32
 # With less for each rank, concurrent writers' blocks are sealed before they are full.
 DIRTY_BYTES_PER_RANK = 3 * BLOCK_BYTES // 2
 # Beyond this, blocks are sealed early, so that a cut does not seal all of many small files.
@@ -47,6 +51,7 @@ ReadInput = Callable[[bytes, int, int], Awaitable[bytes]]
 class _DirtyBlock:
     extents: Block
     allocated_bytes: int = 0
+    updated_bytes: int = 0
 
 
 class ContentStore:
@@ -60,6 +65,8 @@ class ContentStore:
     ) -> None:
         needed_bytes = max(MAX_DIRTY_BYTES, rank_count * DIRTY_BYTES_PER_RANK)
         self._max_dirty_bytes = min(max_dirty_bytes, needed_bytes)
+        self._max_incomplete_bytes = min(max_dirty_bytes, max(needed_bytes, MAX_INCOMPLETE_BYTES))
+        self._cached_blocks: dict[BlockKey, tuple[Block, InputBase | None, bytes]] = {}
         self._pool = pool
         self._read_input = read_input
         self._dirty_blocks: OrderedDict[BlockKey, _DirtyBlock] = OrderedDict()  # Oldest first.
@@ -84,6 +91,17 @@ class ContentStore:
         for part_index, index, extent in absent:
             parts[part_index] = await self._read_absent(base, index, extent)
         return b"".join(parts)
+
+    async def read_block(self, inode: int, index: int) -> bytes:
+        """Like `read`, for a block that several ranks read at about the same time."""
+        block, base = self._get_block((inode, index)), self._bases.get(inode)
+        cached = self._cached_blocks.pop((inode, index), None)
+        if not cached or cached[0] is not block or cached[1] is not base:
+            cached = block, base, await self.read(inode, index * BLOCK_BYTES, BLOCK_BYTES)
+        self._cached_blocks[inode, index] = cached
+        if len(self._cached_blocks) > MAX_CACHED_BLOCK_COUNT:
+            del self._cached_blocks[next(iter(self._cached_blocks))]
+        return cached[2]
 
     def read_local(self, inode: int, offset: int, size: int) -> bytes | None:
         """Like `read`, but return None instead of waiting."""
@@ -113,19 +131,20 @@ class ContentStore:
         """Wait while the store is too far behind, then write all of `data`."""
         rest = memoryview(data)
         for index, start, end in split_range(offset, len(rest)):
-            await self._prepare_write(inode, index)
+            await self._prepare_write(inode, index, self._max_dirty_bytes)
             self._write_block((inode, index), start, rest[: end - start])
             rest = rest[end - start :]
 
     async def update(
-        self, inode: int, offset: int, size: int, change_bytes: Callable[[bytearray, int], None]
+        self, inode: int, offset: int, size: int, change_bytes: Callable[[bytearray, int], int]
     ) -> None:
         """Call `change_bytes` with a buffer that has a range of one block from an index on.
 
-        No other call runs between the read of the range and its change.
+        It returns the number of bytes that it has written. No other call runs between the
+        read of the range and its change.
         """
         ((index, start, end),) = split_range(offset, size)
-        await self._prepare_write(inode, index)
+        await self._prepare_write(inode, index, self._max_incomplete_bytes)
         while True:
             block, base = self._get_block((inode, index)), self._bases.get(inode)
             first, last = find_overlap(block, start, start + 1)
@@ -133,24 +152,28 @@ class ContentStore:
             missing_start = 0 if start < size else start
             if first < last and isinstance(buffer := (extent := block[first]).source, bytearray):
                 if end <= extent.end:
-                    change_bytes(buffer, extent.offset + start - extent.start)
-                    # A call that waits for the store compares the block's identity.
-                    self._dirty_blocks[inode, index].extents = (*block,)
-                    return
+                    break
                 if extent.offset + extent.size == len(buffer):
                     missing_start = extent.end
             data = await self.read(inode, offset - start + missing_start, end - missing_start)
             if self._get_block((inode, index)) is block and self._bases.get(inode) is base:
                 self._write_block((inode, index), missing_start, memoryview(data))
+        dirty = self._dirty_blocks[inode, index]
+        dirty.updated_bytes += change_bytes(buffer, extent.offset + start - extent.start)
+        dirty.extents = (*block,)  # Other calls compare the block's identity.
+        is_due = dirty.updated_bytes >= BLOCK_BYTES and self._dirty_bytes >= self._max_dirty_bytes
+        if is_due and self._pool.has_room():
+            self._dirty_blocks.move_to_end((inode, index), last=False)
+            self._seal_oldest_blocks()
 
-    async def _prepare_write(self, inode: int, index: int) -> None:
+    async def _prepare_write(self, inode: int, index: int, max_dirty_bytes: int) -> None:
         if inode in self._unread_bases:
             # The read stores a small input with the job, so its publication needs no host.
             if (base := self._bases.get(inode)) and 0 < base.size <= SPAN_BYTES:
                 await self._read_base(base, 0, 1)
             self._unread_bases.discard(inode)
-        while self._dirty_bytes >= self._max_dirty_bytes:
-            await self._make_room()
+        while self._dirty_bytes >= max_dirty_bytes:
+            await self._make_room(max_dirty_bytes)
         if len(self._dirty_blocks) > MAX_DIRTY_BLOCK_COUNT and self._pool.has_room():
             self._seal_oldest_blocks()
         while len(block := self._get_block((inode, index))) > MAX_EXTENT_COUNT:
@@ -215,15 +238,16 @@ class ContentStore:
 
     def save(self) -> list[bytes]:
         """Seal all dirty blocks, and return the segments of the tables."""
+        self._cached_blocks.clear()
         while self._dirty_blocks:
             self._seal_oldest_blocks()
         return self._tables.save()
 
-    async def _make_room(self) -> None:
+    async def _make_room(self, max_dirty_bytes: int) -> None:
         """Seal up to half of the dirty bytes, since each upload interrupts the deferred writes."""
         await self._pool.wait_for_room()
         self._seal_oldest_blocks()
-        while self._dirty_bytes > self._max_dirty_bytes // 2 and self._pool.has_room():
+        while self._dirty_bytes > max_dirty_bytes // 2 and self._pool.has_room():
             self._seal_oldest_blocks()
 
     async def _read_absent(self, base: InputBase | None, index: int, extent: Extent) -> bytes:

@@ -43,7 +43,7 @@ from tideover.native.structures import Int64Array
 _MAX_REQUEST_BYTES, _MAX_READ_LIST_SIZE = 255 << 12, (1 << 14) - SERIES_SIZE
 _MAX_WRITE_LIST_SIZE = 128 << 10
 _MAX_WRITE_BYTES = _MAX_REQUEST_BYTES - _MAX_WRITE_LIST_SIZE - 8
-_MAX_SPAN_BYTES = 64 << 20  # It bounds the bytes that the server reads for one request.
+_MAX_SPAN_BYTES = 8 << 20  # Concurrent ranks then find each other's blocks in the server's memory.
 _MIN_RANGE_COUNT, _MAX_RANGE_BYTES = 3, 256 << 10  # Of a batch.
 _MAX_SIEVED_STRIDE = 16 << 10
 
