@@ -94,8 +94,8 @@ def test_job_with_an_imported_start_resumes_once_its_lost_chunk_is_restored(job,
     assert job.store.get("output/field") == FIELD
 
 
-@pytest.mark.xfail(strict=True, reason="OPS-404: the caches end before the final publication")
 def test_final_publication_repairs_a_chunk_from_the_cache(job):
+    """OPS-404"""
     job.write_program(step=WRITE_FIELD + WAIT_FOR_GATE)
     job.step_seconds = 0
     expected, launcher = job.run_reference(), job.start_model(*OPTIONS)

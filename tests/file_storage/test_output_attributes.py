@@ -7,6 +7,7 @@ import stat
 import pytest
 
 from tests.file_storage.harness import MIB, on_all_stores
+from tideover.protocol.records import Commit
 from tideover.store.keys import InvalidKeyError
 from tideover.store.output_access import share_output
 
@@ -187,14 +188,41 @@ async def test_link_to_a_large_input_is_published(job, root):
     assert (root / "output" / "link").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="KB-17: a revocation takes a file of output/ back")
-async def test_published_file_never_goes_back(job):
+@pytest.mark.parametrize("steps", [(10, 30, 15, 20, 31), (0, 0, 0, 0, 0)], ids=["steps", "cuts"])
+async def test_published_file_never_goes_back(job, steps):
+    """KB-17. Without steps, the number of cuts tells when the job has passed the revoked commit."""
+
+    async def commit_files(index, cut_number):
+        bundles, tail = await job.take_checkpoint(), job.log.read_tail()
+        commit = Commit(
+            checkpoint_id=bundles[0].key[0],
+            step=steps[index],
+            cut_number=cut_number,
+            level="memory" if index else "store",
+            is_final=False,
+            digests=(),
+            holders=(),
+            largest_group_bytes=0,
+        )
+        job.log.append(tail.with_commit(commit))
+        await job.publish(bundles, is_final=False)
+        return bundles
+
     group = await job.start()
-    inode = await group.create_file("series", b"1")
-    bundles = await job.commit()
-    await group.append(inode, b"2")
-    await job.commit()
-    published = job.read_files().get("series", b"")
-    await job.restore(bundles)
-    await job.commit()
-    assert job.read_files().get("series", b"").startswith(published)
+    series, progress = [await group.create_file(name, b"1") for name in ("series", "progress")]
+    bundles = await commit_files(0, 1)
+    await group.append(series, b"234")
+    await group.contents.write(progress, 0, b"4")
+    await commit_files(1, 3)
+    job.log.append(job.log.read_tail().with_revocation())
+    group = await job.restore(bundles)
+    await group.create_file("new", b"")
+    for index in (2, 3):
+        await group.append(series, b"%d" % index)
+        await group.contents.write(progress, 0, b"%d" % index)
+        await commit_files(index, index)
+        assert job.read_files() == {"series": b"1234", "progress": b"4", "new": b""}
+    await group.append(series, b"45")
+    await group.contents.write(progress, 0, b"5")
+    await commit_files(4, 4)
+    assert job.read_files() == {"series": b"12345", "progress": b"5", "new": b""}

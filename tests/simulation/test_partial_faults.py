@@ -289,7 +289,8 @@ def test_notice_to_most_nodes_during_the_final_output_pauses_the_publication():
     paused_ids = set()
     world = World(scenario, note_pause)
     run_until(world, lambda: world.store.records[-1].output)
-    run_until(world, lambda: not any(host.instances for host in world.get_live_hosts()))
+    hosts = world.get_live_hosts()
+    run_until(world, lambda: all(host.machine.agent.directive.final_publications for host in hosts))
     for index in range(10):
         world._injector._fire(Fault(0, "reclaim", f"node-{index}", 15))
     end_time = world.now + 0.3

@@ -41,6 +41,7 @@ from tideover.filesystem.publication.temporary_files import publish_temporary_fi
 from tideover.protocol import events, history
 from tideover.protocol.identifiers import Ballot, parse_epoch
 from tideover.protocol.messages import LogPosition
+from tideover.protocol.records import Record
 from tideover.store.commit_log import CommitLog
 from tideover.store.throttle import TokenBucket
 from tideover.support.tasks import run_in_thread
@@ -150,13 +151,24 @@ class FilePublications:
 
     def _has_revocation_after(self, checkpoint_id: str) -> bool:
         """Return whether any commit was revoked after the last one of `checkpoint_id`."""
-        tail = self._log.read_tail()
-        for record in filter(None, map(self._log.read, range(tail.index if tail else 0, 0, -1))):
+        for record in self._iterate_records_backwards():
             if record.kind == "revoke":
                 return True
             if record.kind in ("commit", "output") and record.checkpoint_id == checkpoint_id:
                 break
         return False
+
+    def _is_repeated(self, checkpoint_id: str) -> bool:
+        """Return whether the commit has not passed a revoked one."""
+        for record in self._iterate_records_backwards():
+            if record.newest_commit and record.newest_commit.checkpoint_id == checkpoint_id:
+                return bool(record.revoked)
+        return False
+
+    def _iterate_records_backwards(self) -> Iterator[Record]:
+        if tail := self._log.read_tail():
+            yield tail
+            yield from filter(None, map(self._log.read, range(tail.index - 1, 0, -1)))
 
     async def _upload_piece(self, bundle: Bundle, prefix: str) -> bool:
         """Unpin the bundle. Return False if it is corrupt, which the protocol then knows."""
@@ -290,7 +302,8 @@ class FilePublications:
         try:
             if tree is not None:
                 with _attribute_damage(tree):
-                    self._running_publisher.publish(tree, guard)
+                    is_repeated = self._is_repeated(checkpoint_id)
+                    self._running_publisher.publish(tree, guard, is_repeated=is_repeated)
         finally:
             cpu_seconds = time.thread_time() - start_seconds
             self._next_running_time = time.monotonic() + cpu_seconds / MAX_CPU_SHARE

@@ -29,7 +29,7 @@ CACHED_CHUNK_COUNT = 32
 # With 100 ms of latency, each read of a chunk in flight adds 10 MB/s.
 READS_PER_TRANSFER = 4
 # Each holds a batch or a part. While the job runs, they share the node with the ranks.
-RUNNING_TRANSFER_COUNT, FINAL_TRANSFER_COUNT = 8, 24
+RUNNING_TRANSFER_COUNT, FINAL_TRANSFER_COUNT = 8, 16
 MIN_TRANSFER_COUNT = 3
 
 Guard = Callable[[], bool]

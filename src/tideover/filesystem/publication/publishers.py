@@ -67,8 +67,11 @@ class RunningPublisher:
         self._histories: dict[str, _FileHistory] = {}
         self._publication_count = 0
 
-    def publish(self, tree: OutputTree, guard: Guard) -> None:
-        """Write the files that are due. Raise `SupersededError` once `guard` returns False."""
+    def publish(self, tree: OutputTree, guard: Guard, *, is_repeated: bool = False) -> None:
+        """Write the files that are due. Raise `SupersededError` once `guard` returns False.
+
+        With `is_repeated`, `output/` may have files of a later commit, so none is replaced.
+        """
         if self._versions is None:
             self._versions = self._read_versions(tree)
         versions = self._versions
@@ -82,6 +85,7 @@ class RunningPublisher:
             for path, file in tree.files.items()
             # A receipt of format 3 has no attributes, which are not worth a second write.
             if versions.get(path) not in (file.version, self._get_receipt_version(file))
+            and not (is_repeated and versions.get(path))
             and file.size <= self._store.max_guarded_bytes
             and (self._is_due(path, file) or is_stopping())
         }

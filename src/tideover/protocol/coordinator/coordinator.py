@@ -421,8 +421,9 @@ class Coordinator:
         self._lost_work.update_progress()
         if output_commit is None:
             termination.withdraw_finish()
-        elif self._map.header.state != "waiting":
+        else:
             checkpoints.cancel_output()
+        if self._finish.must_remove_instances(output_commit):
             self._recovery.remove_ranks()
         if termination.outcome is None and output_commit is None:
             self._slow_links.evict_slow_nodes()

@@ -32,6 +32,7 @@ class Finish:
     _termination: Termination
     _inventory: Inventory
     _published_groups: dict[str, set[int]] = field(default_factory=dict)
+    _are_instances_kept: bool = False
 
     def is_flush_skipped(self) -> bool:
         """Return whether the user does without the final state, and the job is going to finish."""
@@ -49,14 +50,30 @@ class Finish:
         self._takeovers.suspend_all()
         if not (self._checkpoints.attempt and self._checkpoints.attempt.is_output):
             self._checkpoints.release_ranks()
-        generation = self._map.header.generation
-        instances = self._map.list_instances()
         is_idle = self._checkpoints.attempt is None and self._log.pending is None
-        if is_idle and all(
-            item and item.has_exited and item.generation == generation for item in instances
-        ):
+        if is_idle and self._have_all_exited():
             self._checkpoints.start_output(final_commit)
             self._environment.output.append(history.PhaseStarted(phase="final_output"))
+
+    def must_remove_instances(self, output_commit: Commit | None) -> bool:
+        """Keep them during the publication, whose damaged chunks their caches can repair.
+
+        Nothing moves or restores them then, so any fault or notice ends them all.
+        """
+        were_kept, state = self._are_instances_kept, self._map.header.state
+        self._are_instances_kept = (
+            output_commit is not None
+            and state == "running"
+            and self._termination.outcome is None
+            and self._have_all_exited()
+            and not self._takeovers.by_group
+            and all(
+                (owner := self._map.get_owner(group)) and owner.is_safe and not owner.is_suspected
+                for group in self._environment.groups
+            )
+        )
+        is_publishing = were_kept or output_commit is not None
+        return is_publishing and state != "waiting" and not self._are_instances_kept
 
     def find_publishable_output(self) -> Commit | None:
         """Return the recorded output commit if every group of it is published or held.
@@ -93,6 +110,13 @@ class Finish:
         if len(published) == len(commit.digests) and self._termination.outcome is None:
             self._termination.end_job(Outcome("finished"))
             self._environment.output.append(history.OutputCompleted(self._describe_final_state()))
+
+    def _have_all_exited(self) -> bool:
+        generation = self._map.header.generation
+        return all(
+            item and item.has_exited and item.generation == generation
+            for item in self._map.list_instances()
+        )
 
     def _describe_final_state(self) -> Literal["stored", "flushing", "skipped"]:
         newest = self._log.tail.newest_commit
