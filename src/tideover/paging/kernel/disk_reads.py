@@ -4,11 +4,10 @@ A request costs as much as 40 pages, and a model's pages alternate between the d
 zeros. See journal/disk-reads.md.
 """
 
-import errno
-
-from tideover.native.functions import call_system, copy_bytes, native
+from tideover.native.functions import copy_bytes, native
 from tideover.native.structures import Int64Array, Structure
 from tideover.paging.kernel.hashing import LINE_BYTES, PAGE_BYTES
+from tideover.paging.kernel.store_io import transfer_all
 from tideover.support.call_numbers import Call
 
 MAX_READ_COUNT = 2048
@@ -19,8 +18,7 @@ _ORDINAL_MASK = (1 << _ORDINAL_BITS) - 1
 _BUFFER_BYTES = _BUFFER_PAGES * PAGE_BYTES
 _ARRAY_BYTES = 8 * MAX_READ_COUNT
 DISK_READS_BYTES = 2 * PAGE_BYTES + _BUFFER_BYTES + 3 * _ARRAY_BYTES
-_PREAD, _PWRITE = int(Call.PREAD64), int(Call.PWRITE64)
-_EINTR, _EIO, _ECONNRESET = errno.EINTR, errno.EIO, errno.ECONNRESET
+_PREAD = int(Call.PREAD64)
 
 
 class DiskReads(Structure):
@@ -37,20 +35,6 @@ class DiskReads(Structure):
     keys: Int64Array
     targets: Int64Array
     tags: Int64Array
-
-
-@native
-def transfer_all(number: int, descriptor: int, address: int, size: int, argument: int) -> int:
-    """Repeat a system call until `size` bytes have moved. `argument` is an offset or flags."""
-    has_offset = number in (_PREAD, _PWRITE)
-    while size:
-        result = call_system(number, descriptor, address, size, argument, 0, 0)
-        if result > 0:
-            address, size = address + result, size - result
-            argument += result if has_offset else 0
-        elif result != -_EINTR:
-            return result if result else -_EIO if has_offset else -_ECONNRESET
-    return 0
 
 
 @native

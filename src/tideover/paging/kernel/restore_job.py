@@ -31,7 +31,6 @@ from tideover.paging.kernel.disk_reads import (
     add_disk_read,
     create_disk_reads,
     finish_disk_reads,
-    transfer_all,
 )
 from tideover.paging.kernel.hashing import (
     DIGEST_BYTES,
@@ -40,7 +39,7 @@ from tideover.paging.kernel.hashing import (
     hash_page,
     is_same_digest,
 )
-from tideover.paging.kernel.store_io import get_packed_offset
+from tideover.paging.kernel.store_io import get_packed_offset, transfer_all
 from tideover.paging.slots import DISK_SLOT, MIN_PACKED, MISSING, SIZE_SHIFT, SLOT_MASK, ZEROS
 from tideover.support.call_numbers import Call
 
