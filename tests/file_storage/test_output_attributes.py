@@ -178,7 +178,40 @@ async def test_stop_publishes_a_growing_file(job):
     assert job.store.get_size("output/history") == 2 * MIB
 
 
-@pytest.mark.xfail(strict=True, reason="KB-18: output/ lacks a link to a large input")
+async def test_links_to_directories_and_inputs_are_published(job, root):
+    """KB-18"""
+    (job.launch_directory / "data").mkdir()
+    group = await job.start(group_count=2)
+    former_files = [await group.create_file(name, b"") for name in ("latest", "runs/inputs/a")]
+    await job.commit()
+    for inode in former_files:
+        group.remove_file(inode)
+    await group.create_file("runs/2/field", b"2")
+    targets = {"latest": "runs/2", "runs/inputs": "../data", "runs/2/up": "..", "hidden": "store"}
+    for name, target in targets.items():
+        group.add_file(name, 0, stat.S_IFLNK, link_target=target.encode())
+    bundles = await job.commit(is_final=True)
+    await job.publish(bundles, is_final=True)
+    links = {name: os.readlink(root / "output" / name) for name in targets.keys() - {"hidden"}}
+    inputs = str(job.launch_directory / "data")
+    assert links == {"latest": "runs/2", "runs/inputs": inputs, "runs/2/up": ".."}
+    assert (root / "output" / "latest").lstat().st_mtime_ns == 0
+    assert job.read_files() == {"runs/2/field": b"2"}
+    assert job.entries[-1].message.endswith(f": '{job.launch_directory}/hidden'")
+    assert not (root / "unknown-output").exists()
+
+
+@pytest.mark.parametrize(
+    "store",
+    [
+        "directory",
+        pytest.param(
+            "file_server",
+            marks=pytest.mark.xfail(strict=True, reason="KB-18: the file server has no links"),
+        ),
+    ],
+    indirect=True,
+)
 async def test_link_to_a_large_input_is_published(job, root):
     with open(job.launch_directory / "forcing", "wb") as file:
         file.truncate(1 << 40)

@@ -5,6 +5,8 @@ import os
 import random
 import stat
 
+import pytest
+
 from tests.file_storage.harness import JOB_ID, MIB, on_all_stores
 from tideover.filesystem.content.stored_records import get_record_prefix
 from tideover.filesystem.manifest import STRIPE_BYTES
@@ -77,6 +79,7 @@ async def test_every_file_gets_a_path(job):
     }
 
 
+@pytest.mark.parametrize("store", ["file_server", "s3"], indirect=True)
 async def test_link_to_an_input_is_copied_or_named(job):
     (job.directory / "grid").write_bytes(b"grid")
     (job.launch_directory / "hosts_link").symlink_to("../grid")

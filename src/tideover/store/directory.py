@@ -23,6 +23,7 @@ from tideover.store.base import (
     SharedUpload,
     Store,
     StoreFullError,
+    SymbolicLink,
     UploadEndedError,
 )
 from tideover.store.contents import Content, ContentReader
@@ -71,6 +72,7 @@ class MissingRootError(StoreError):
 class DirectoryStore(Store):
     """Each object is the file `path/key`, private unless the job shares its output."""
 
+    has_links = True
     queues_parts = False
 
     def __init__(self, path: str | os.PathLike[str]) -> None:
@@ -191,6 +193,25 @@ class DirectoryStore(Store):
                 return [False] * len(files)
             stack.pop_all()
         return self.install_files(batch_name, [(file.key, file.attributes) for file in files])
+
+    def put_guarded_link(
+        self, key: str, link: SymbolicLink, guard: Callable[[], bool], output_id: str
+    ) -> bool:
+        validate_key(key)
+        parent, _, name = key.rpartition("/")
+        path = self.get_prefix_path(parent) / name
+        staged_path = self.staging_directory.path / create_guarded_name(output_id)
+        with self._discard_files([staged_path.name]), translate_os_errors("write", path):
+            staged_path.parent.mkdir(DIRECTORY_MODE, exist_ok=True)
+            try:
+                os.symlink(link.target, staged_path)
+            except OSError as error:
+                if error.errno not in _NO_LINK_ERRNOS:
+                    raise
+                raise InvalidKeyError(f"cannot create the link {path}: {error.strerror}") from error
+            with suppress(OSError):
+                os.utime(staged_path, ns=(link.mtime_ns, link.mtime_ns), follow_symlinks=False)
+            return guard() and self._replace_file(staged_path, path)
 
     def stage_files(self, contents: Sequence[Content], output_id: str) -> str:
         """Create synced staged files, and return the name that `list_batch_names` needs."""
@@ -478,13 +499,17 @@ class DirectoryStore(Store):
         with translate_os_errors("write", path):
             if attributes is not None:
                 apply_attributes(staged_path, attributes)
-                if path.is_dir():  # No listing shows empty directories, so no caller deletes them.
-                    for parent, _, _ in os.walk(path, topdown=False):
-                        _remove_if_empty(Path(parent))
-            try:
-                return self._install(os.rename, staged_path, path)
-            except IsADirectoryError:
-                raise InvalidKeyError(f"cannot write {path}: it is a directory") from None
+            return self._replace_file(staged_path, path, is_output=attributes is not None)
+
+    def _replace_file(self, staged_path: Path, path: Path, *, is_output: bool = True) -> bool:
+        # No listing shows empty directories, so no caller deletes them.
+        if is_output and path.is_dir() and not path.is_symlink():
+            for parent, _, _ in os.walk(path, topdown=False):
+                _remove_if_empty(Path(parent))
+        try:
+            return self._install(os.rename, staged_path, path)
+        except IsADirectoryError:
+            raise InvalidKeyError(f"cannot write {path}: it is a directory") from None
 
     def _revalidate(self, directory: Path) -> None:
         """NFS caches missing names, those of directories too, until their parent is opened."""

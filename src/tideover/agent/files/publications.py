@@ -7,7 +7,6 @@ the nodes.
 """
 
 import contextlib
-import os
 import threading
 import time
 from collections import Counter
@@ -211,12 +210,6 @@ class FilePublications:
         context = self._context
         read_tree = self._read_combined_tree if group else self._combine_manifests
         tree = await wait_for_result(lambda: read_tree(prefix))
-        if group == 0 and (links := tree.omitted_links):
-            message = (
-                f"output/ lacks {len(links)} symbolic links that lead to no output file or small "
-                f"input: {', '.join(ascii(os.fsdecode(path)) for path in links[:MAX_LISTED_COUNT])}"
-            )
-            context.record(history.Problem(message=message))
         publisher = FinalPublisher(context.store, context.job_id, tree, output_id, is_current)
         arguments = (context.store, self._settings, tree, group, output_id, is_current)
         with _attribute_damage(tree):
@@ -232,7 +225,12 @@ class FilePublications:
             errors = await context.call_store(publish_temporary_files, *arguments)
             if plan and group == 0:
                 await self._wait_for_shares(publisher, plan, is_current)
-                await context.call_store(publisher.complete_output, plan)
+                if links := await context.call_store(publisher.complete_output, plan):
+                    message = (
+                        f"output/ lacks {len(links)} symbolic links that lead to no output file or "
+                        f"small input: {', '.join(map(ascii, links[:MAX_LISTED_COUNT]))}"
+                    )
+                    errors.insert(0, message)
         for message in errors[:MAX_LISTED_COUNT]:
             context.record(history.Problem(message=message))
 

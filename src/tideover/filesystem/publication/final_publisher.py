@@ -6,6 +6,7 @@ Every method raises `SupersededError` once the guard returns False.
 """
 
 import contextlib
+import os
 from collections.abc import Iterable
 
 import msgspec
@@ -98,8 +99,8 @@ class FinalPublisher:
         finished_shares = self._combined_log.state.finished_shares
         return [i for i in range(len(plan.shares)) if i not in finished_shares], has_progressed
 
-    def complete_output(self, plan: FinalPlan) -> None:
-        """Call it once `poll_shares` has returned no share."""
+    def complete_output(self, plan: FinalPlan) -> list[str]:
+        """Call it once `poll_shares` has returned no share. Return the links that it omits."""
         tree, log = self._tree, self._combined_log
         assert len(log.state.finished_shares) == len(plan.shares)
         with self._open_writer(log) as writer:
@@ -112,7 +113,25 @@ class FinalPublisher:
         unsure_paths = (log.state.failed_paths | plan.uploads.keys()) - log.state.written_paths
         if wrong_paths or unsure_paths:
             self._correct_files(wrong_paths, unsure_paths - wrong_paths)
+        omitted_links = self._write_links()
         self._set_directory_attributes(tree.directories)
+        return omitted_links
+
+    def _write_links(self) -> list[str]:
+        links, omitted_paths = self._tree.assign_links()
+
+        def write_link(path: str) -> bool:
+            key = get_output_key(path)
+            try:
+                if self._store.put_guarded_link(key, links[path], self._guard, self._output_id):
+                    return True
+            except InvalidKeyError:
+                return False
+            check_guard(self._guard)
+            raise StoreError(f"cannot write {key!r}: another node's request conflicts with it")
+
+        results = zip(links, map_in_threads(write_link, links), strict=True)
+        return [*map(os.fsdecode, omitted_paths), *(path for path, result in results if not result)]
 
     def _open_writer(self, log: ProgressLog) -> FileWriter:
         return FileWriter(self._store, self._tree, log, self._guard, self._output_id)

@@ -1,4 +1,4 @@
-"""A store has no symbolic links, so a link is published as a copy of its target."""
+"""Only a directory store has symbolic links, so a link to a file is published as its copy."""
 
 import os
 import stat
@@ -17,8 +17,8 @@ _IMAGE_ROOT = b"/proc/self/fd/1003/"
 
 def resolve_links(
     files: Iterable[PublishedFile], find_input: Callable[[bytes], InputEntry | None]
-) -> tuple[dict[bytes, PublishedFile], list[bytes]]:
-    """Return the regular file for each path, and the links that have none."""
+) -> tuple[dict[bytes, PublishedFile], dict[bytes, bytes | None]]:
+    """Return the regular file for each path, and the resolved target of each other link."""
     by_path = {file.path: file for file in files if b"/__pycache__/" not in file.path}
 
     def follow_links(path: bytes) -> bytes | None:
@@ -36,7 +36,7 @@ def resolve_links(
         return None if names else resolved
 
     sources = {path: file for path, file in by_path.items() if stat.S_ISREG(file.mode)}
-    omitted_links, input_bytes = [], 0
+    other_links, input_bytes = {}, 0
     for path in sorted(path for path, file in by_path.items() if stat.S_ISLNK(file.mode)):
         target = follow_links(path)
         entry = find_input(target) if target and target not in by_path else None
@@ -50,5 +50,5 @@ def resolve_links(
             input_bytes += entry.size
             sources[path] = PublishedFile(path, 0, entry.mode, entry.size, 0, b"", 0, {}, target)
         else:
-            omitted_links.append(path)
-    return sources, omitted_links
+            other_links[path] = target
+    return sources, other_links

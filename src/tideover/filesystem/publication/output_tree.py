@@ -38,7 +38,7 @@ from tideover.filesystem.publication.paths import (
 )
 from tideover.filesystem.settings import FileServerSettings
 from tideover.filesystem.tables import TableSet
-from tideover.store.base import Bytes, FileAttributes, Store
+from tideover.store.base import Bytes, FileAttributes, Store, SymbolicLink
 
 CACHED_CHUNK_COUNT = 16
 KEY_PREFIX_BYTES = len("unknown-output/")  # The longest directory that an output file can be in.
@@ -194,11 +194,7 @@ class _OutputFiles(Mapping[str, OutputFile]):
 
 
 class OutputTree(FileContents):
-    """The files as `output/` has them.
-
-    Attributes:
-        omitted_links: The absolute paths of the symbolic links that `files` lacks.
-    """
+    """The files as `output/` has them."""
 
     def __init__(
         self,
@@ -215,7 +211,8 @@ class OutputTree(FileContents):
         self._max_path_bytes = store.max_key_bytes - KEY_PREFIX_BYTES
         sources, links = resolve_links(files, self._find_unchanged_input)
         prefixes = tuple(os.fsencode(f"{path}/") for path in settings.unpublished_directories)
-        self.omitted_links = [path for path in links if not path.startswith(prefixes)]
+        self._links = {path: item for path, item in links.items() if not path.startswith(prefixes)}
+        self._link_times = {file.path: file.mtime_ns for file in files if file.path in links}
         paths = assign_output_paths(sources, settings, self._max_path_bytes)
         self._sources = {name: sources[path] for name, path in paths.items()}
 
@@ -237,6 +234,28 @@ class OutputTree(FileContents):
     def files(self) -> Mapping[str, OutputFile]:
         """The files by their path below `output/`."""
         return _OutputFiles(self, self._sources)
+
+    def assign_links(self) -> tuple[dict[str, SymbolicLink], list[bytes]]:
+        """Return the links that `files` lacks, by path, and the absolute paths of omitted ones.
+
+        A link leads to a directory of `output/`, or else to an unchanged input on the host.
+        """
+        if not (self._links and self._store.has_links):
+            return {}, list(self._links)
+        names, arguments = self._sources.keys(), (self._settings, self._max_path_bytes)
+        directories = get_parent_paths(names) | self.directories.keys()
+        links, omitted_paths = dict[str, SymbolicLink](), set(self._links)
+        for name, path in assign_directory_paths(self._links, names, *arguments).items():
+            target = self._links[path]
+            if target is None or name in directories or get_parent_paths([name]) & links.keys():
+                continue
+            if found := directories & assign_directory_paths([target], names, *arguments).keys():
+                target = os.fsencode(os.path.relpath(f"/{min(found)}", os.path.dirname(f"/{name}")))
+            elif not self._find_unchanged_input(target):
+                continue
+            links[name] = SymbolicLink(target, self._link_times[path])
+            omitted_paths.remove(path)
+        return links, sorted(omitted_paths)
 
     def get_size(self, path: str) -> int:
         return self._sources[path].size
