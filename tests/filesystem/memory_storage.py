@@ -22,7 +22,7 @@ class MemoryContents:
     """Every coroutine suspends once, as a real store's may."""
 
     def __init__(self, blocks):
-        self.blocks, self.write_error = blocks, None
+        self.blocks, self.write_error, self.write_count = blocks, None, 0
 
     async def read(self, inode, offset, size):
         await asyncio.sleep(0)
@@ -35,6 +35,7 @@ class MemoryContents:
         return data[start : start + size]
 
     async def write(self, inode, offset, data):
+        self.write_count += 1
         await asyncio.sleep(0)
         if self.write_error:
             raise self.write_error
@@ -53,7 +54,7 @@ class MemoryContents:
             self._store(inode, 0, file.read(size))
 
     def can_write_ranges(self, inode, offset):
-        return not self.write_error and inode % 3 != 0
+        return not self.write_error and inode // 3 % 3 != 0
 
     def write_ranges(self, inode, ranges, data):
         for offset, size in zip(ranges[::2], ranges[1::2], strict=True):
@@ -177,6 +178,8 @@ class MemoryStorage:
                 result, self.contents.write_error = None, OSError(*arguments, "injected")
             elif name == "count_calls":
                 result = next(copy.copy(self._file_system._peers._call_ids))
+            elif name == "count_writes":
+                result = self.contents.write_count
             elif name == "count_bytes":
                 blocks = self.contents.blocks.items()
                 result = {inode: sum(map(len, parts.values())) for inode, parts in blocks}
