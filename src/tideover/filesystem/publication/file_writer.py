@@ -7,6 +7,7 @@ one goes in parts, which any node can continue. The file server takes the bytes 
 import contextlib
 import functools
 import io
+import os
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -20,7 +21,13 @@ from tideover.store.base import GuardedFile, SharedUpload, Store, UploadEndedErr
 from tideover.store.contents import InvalidSourceError, ObjectRange
 from tideover.store.keys import InvalidKeyError
 from tideover.store.output_access import OUTPUT_DIRECTORY_NAME
-from tideover.store.s3_settings import GUARDED_PART_SIZE, PART_SIZE, select_part_size
+from tideover.store.s3_settings import (
+    GUARDED_PART_SIZE,
+    PART_SIZE,
+    SMALL_OBJECT_SIZE,
+    select_part_size,
+)
+from tideover.support.thread_cores import read_current_cores, set_thread_cores
 
 MAX_SMALL_FILE_BYTES = GUARDED_PART_SIZE
 BATCH_BYTES = 1 << 20  # A batch ends with the file that reaches this.
@@ -82,8 +89,17 @@ class FileWriter:
         self._store, self._tree, self._log = store, tree, log
         self._guard, self._output_id, self._get_upload_label = guard, output_id, get_upload_label
         self._transfer_count = FINAL_TRANSFER_COUNT if output_id else RUNNING_TRANSFER_COUNT
+        self._all_cores = os.sched_getaffinity(0)
+        # While the job runs, one rank would have to share its core with all of them.
+        is_bound = output_id and store.has_file_attributes
+        self._batch_cores = read_current_cores() if is_bound else self._all_cores
         self._transfers = ThreadPoolExecutor(self._transfer_count, "tideover-output")
-        self._reads = ThreadPoolExecutor(READS_PER_TRANSFER * self._transfer_count, "tideover-read")
+        self._reads = ThreadPoolExecutor(
+            READS_PER_TRANSFER * self._transfer_count,
+            "tideover-read",
+            set_thread_cores,
+            (self._all_cores,),
+        )
         self._start_read = functools.lru_cache(CACHED_CHUNK_COUNT)(
             lambda digest: self._reads.submit(tree.fetch_chunk, digest)
         )
@@ -169,7 +185,12 @@ class FileWriter:
             ]
             return self._store.put_guarded_files(files, self._guard, self._output_id)
 
-        results = dict(zip(batch, self._transfer(batch, put_files), strict=True))
+        if sum(item.end for item in batch) <= SMALL_OBJECT_SIZE * len(batch):
+            set_thread_cores(self._batch_cores)
+        try:
+            results = dict(zip(batch, self._transfer(batch, put_files), strict=True))
+        finally:
+            set_thread_cores(self._all_cores)
         self._add_progress(Progress(written_paths={item.path for item in batch if results[item]}))
         if failed := [item for item in batch if not results[item]]:
             check_guard(self._guard)

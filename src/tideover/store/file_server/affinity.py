@@ -1,20 +1,14 @@
-"""Keeps the threads that serve small requests on one core while there are many.
-
-They pass the interpreter's lock at each system call. Between cores that is an interrupt and a
-wake-up, which took two thirds of a request's time. See journal/publication.md.
-"""
+"""Keeps the threads that serve small requests on one core while there are many."""
 
 import asyncio
-import contextlib
 import os
 import threading
 import time
 
-from tideover.support import procfs
+from tideover.support.thread_cores import read_current_cores, set_thread_cores
 
 # That many requests within the window bind the threads. The scheduler then selects a core anew.
 BURST_REQUEST_COUNT, BURST_SECONDS, BOUND_SECONDS = 16, 0.1, 2.0
-_PROCESSOR_FIELD_INDEX = 39
 
 
 class CoreBinding:
@@ -29,14 +23,13 @@ class CoreBinding:
 
     def add_thread(self) -> None:
         """The initializer of a thread that shares the loop's core."""
-        with self._lock, contextlib.suppress(OSError):
+        with self._lock:
             self._thread_ids.append(threading.get_native_id())
-            os.sched_setaffinity(0, self._cores)
+            set_thread_cores(self._cores)
 
     def exempt_thread(self) -> None:
         """The initializer of any other thread, which would inherit the loop's binding."""
-        with contextlib.suppress(OSError):
-            os.sched_setaffinity(0, self._allowed_cores)
+        set_thread_cores(self._allowed_cores)
 
     def note_request(self) -> None:
         if self._timer:
@@ -46,10 +39,8 @@ class CoreBinding:
         self._request_count += 1
         if self._request_count == BURST_REQUEST_COUNT:
             self._timer = asyncio.get_running_loop().call_later(BOUND_SECONDS, self.release_threads)
-            with contextlib.suppress(OSError):
-                self._allowed_cores = os.sched_getaffinity(0)
-                fields = procfs.read_stat_fields(os.getpid(), threading.get_native_id())
-                self._set_cores({int(fields[_PROCESSOR_FIELD_INDEX])})
+            self._allowed_cores = os.sched_getaffinity(0)
+            self._set_cores(read_current_cores())
 
     def release_threads(self) -> None:
         if self._timer:
@@ -61,5 +52,4 @@ class CoreBinding:
         with self._lock:
             self._cores = cores
             for thread_id in self._thread_ids:
-                with contextlib.suppress(OSError):
-                    os.sched_setaffinity(thread_id, cores)
+                set_thread_cores(cores, thread_id)
