@@ -17,3 +17,13 @@ A notice before the first commit stalls the job for 17.4 s, and a later one for 
 
 **Failed attempt.** With `SHADOW_SLACK_FACTOR` at 1 instead of 2.5, none of eight cases changed, so the slack is not the cause. Before the first commit no transfer has been timed, and there is nothing to preload.
 To wait for that commit would stake the steps on an unknown link rate, in order to save 13 s once.
+
+**Second failed attempt.** The takeover waited for the first commit while the estimates left time, for at most 30 s. With four nodes and a notice at 2 s, simulated:
+
+| Transfer, notice | Stall now | With the wait |
+|---|---|---|
+| 13 s, 120 s | 17.4 s | 9.0 s, with a shadow |
+| 13 s, 30 s; 60 s, 120 s | 17.4 s; 64.3 s | The same |
+| 20 s, 30 s; 25 s, 30 s; 100 s, 120 s | 24.3 s; 29.3 s; 104.3 s | 54.0 s; 39.5 s; 129.5 s, and each repeats 33 steps |
+
+The coordinator cannot tell these rows apart when it must decide, so the wait would break the promise that a notice which fits costs no step.
