@@ -34,6 +34,7 @@ Method = TypeVar("Method", bound=Callable[..., Coroutine[Any, Any, Any]])
 # index or a reply's errno.
 _HEADER = struct.Struct("<I3qQQH")
 _RECONNECT_DELAY_SECONDS = 0.1
+_MAX_JOINED_BYTES = 128 << 10
 _STREAM_BUFFER_BYTES = 4 << 20
 
 
@@ -203,7 +204,12 @@ class Peers:
         # The count of the kernel's outstanding requests bounds the buffer, so there is no drain.
         if not writer.is_closing() and self._generation is not None:
             mark = self._fence.left_mark
-            writer.write(_HEADER.pack(len(body), *self._generation, mark, call_id, code) + body)
+            header = _HEADER.pack(len(body), *self._generation, mark, call_id, code)
+            if len(body) > _MAX_JOINED_BYTES:
+                writer.write(header)
+                writer.write(memoryview(body))  # The transport slices it after a partial send.
+            else:
+                writer.write(header + body)
 
     async def _serve_connection(
         self, connection: socket.socket, group: int, generation: Epoch, is_outgoing: bool

@@ -127,7 +127,8 @@ class ChunkPool:
         if not isinstance(holder, Location):
             return holder and holder[offset : offset + size]
         try:
-            return holder.read(offset, size)
+            is_whole = size == holder.size  # One digest is faster than those of the sectors.
+            return holder.read_verified(digest) if is_whole else holder.read(offset, size)
         except CorruptDataError:
             if digest in self._pending:
                 raise  # It ends the server, and the job rolls back.
