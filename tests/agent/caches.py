@@ -40,7 +40,7 @@ def create_context(directory, memory_budget_bytes=1 << 30):
     async def call_store(function, *arguments):
         return function(*arguments)
 
-    context = Mock(job_id="id", events=[], received_bytes=0, call_store=call_store)
+    context = Mock(job_id="id", events=[], arrivals={}, received_bytes=0, call_store=call_store)
     context.outbound, context.inbound = TokenBucket(None), TokenBucket(None)
     context.submit, context.save_events = context.events.append, AsyncMock()
     context.cache = BundleCache(BufferPool(memory_budget_bytes, str(directory)), context.submit)

@@ -515,6 +515,7 @@ _HANDLERS = {
     instructions.SetReturnAllowed: Host._command_instance,
     instructions.Load: Host._command_instance,
     instructions.PrepareLoad: Host._command_instance,
+    instructions.StartEarlyLoad: Host._command_instance,
     instructions.CancelPull: Host._command_instance,
     instructions.Resume: Host._command_instance,
     **dict.fromkeys(instructions.ShadowInstruction.__subclasses__(), Host._command_instance),

@@ -76,6 +76,8 @@ def accept_piece_of_another_step(monkeypatch):
             load(self, replace(order, position=min(cached_ids, key=parse_epoch), digest=None))
             if self.report.phase != phase:
                 self._loading = (order.position, self._loading[1])
+        else:
+            load(self, order)
 
     monkeypatch.setattr(InstanceState, "_load", load_oldest)
 

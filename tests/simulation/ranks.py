@@ -17,6 +17,7 @@ from tideover.protocol.steps import NO_LIMIT, Stage, encode_step, get_stage, get
 GROUP_BYTES = 1_000_000
 BLOCKED_SECONDS = 0.5
 FREEZE_SECONDS = 0.004
+LAST_ROUND_SHARE = 0.1  # Of a load, which remains when the fetch has ended.
 # For how long a freeze and a pause of links wait for a file call, and how often they look.
 FREEZE_TIMEOUT_SECONDS, PAUSE_TIMEOUT_SECONDS, CALL_POLL_SECONDS = 5.0, 1.0, 0.05
 RETURN_WORD = encode_step(Stage.RETURNED, 0)
@@ -46,6 +47,7 @@ class Instance:
         self._limit, self._cut_id, self._frozen_at, self._position = NO_LIMIT, None, None, None
         self._is_paused = self._may_return = self._is_approaching = False
         self._computing_since = self._load_order = None
+        self._early_load = (None, 0.0)
         # Raising one of these cancels the timers of the program, of a cut, or of a load.
         self._serials = dict.fromkeys(("program", "cut", "load"), 0)
         self._report(events.InstanceReady(self.id))
@@ -117,6 +119,10 @@ class Instance:
             case instructions.PrepareLoad():
                 require(self.is_held, f"{self.id} must prepare a load while it runs")
                 self.position = None
+            case instructions.StartEarlyLoad():
+                require(self.is_held and not self.is_loading, f"{self.id} must load, but is busy")
+                require(self.shadow.base_id is None, f"{self.id} must load as a shadow")
+                self.position, self._early_load = None, (order.load, self._world.now)
             case instructions.CancelPull():
                 self._host.cancel_pull(self.id)
             case instructions.Resume():
@@ -280,6 +286,9 @@ class Instance:
         if not self._host.is_sandbox_stuck:
             scenario = self._world.scenario
             seconds = self._world.draw(scenario.load_seconds or scenario.capture_seconds)
+            (load, start_time), self._early_load = self._early_load, (None, 0.0)
+            if load == self._load_order:
+                seconds = max(LAST_ROUND_SHARE * seconds, start_time + seconds - self._world.now)
             self._call_later("load", seconds, self._finish_load, bundle, is_corrupt)
 
     def _wait_for_store(self, kind, callback, *arguments):

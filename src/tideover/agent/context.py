@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass, field
 from typing import Any, Protocol, TypeVar
 
+from tideover.agent.cache.arrivals import Arrival
 from tideover.agent.cache.bundles import BundleCache
 from tideover.agent.cache.send_control import SendControl
 from tideover.agent.files.settings import create_server_settings
@@ -18,6 +19,7 @@ from tideover.errors import ProgramError, StoreError
 from tideover.filesystem.agent_messages import ChunkFound
 from tideover.filesystem.settings import FileServerSettings
 from tideover.protocol import events, history
+from tideover.protocol.identifiers import BundleKey
 from tideover.protocol.messages import Route
 from tideover.store.base import RejectedRequestError, Store
 from tideover.store.keys import InvalidKeyError, KeyTooLongError
@@ -53,6 +55,7 @@ class NodeContext:
         save_lines: Returns when no commit can precede those lines. Its argument is `is_switch`.
         is_text_behind: Returns whether the ranks must not print more for now.
         outbound: The cap on the node's link for bytes sent; `inbound` for bytes received.
+        arrivals: The running fetches from peers.
         received_bytes: About how many bytes of pieces have arrived from peers.
         store_rejection: Why the store refuses this node's requests, until one of them succeeds.
         store_failure_counts: The failures in a row of each store request that is under way.
@@ -74,6 +77,7 @@ class NodeContext:
     inbound: TokenBucket
     is_text_behind: Callable[[], bool] = lambda: False
     file_servers: set[RunningFileServer] = field(default_factory=set, init=False)
+    arrivals: dict[BundleKey, Arrival] = field(default_factory=dict, init=False)
     received_bytes: int = field(default=0, init=False)
     store_failure_counts: dict[object, int] = field(default_factory=dict, init=False)
     store_rejection: str = field(default="", init=False)

@@ -34,6 +34,7 @@ _RUNS_ADDRESS, _RUN = (
     struct.Struct("q" * len(get_fields(restore_job.Run))),
 )
 _READ_WRITE = mmap.PROT_READ | mmap.PROT_WRITE
+_MAX_EARLY_THREAD_COUNT = 2  # Of a process that is written while its pages arrive.
 _MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000
 
 
@@ -61,19 +62,26 @@ def restore_pages(spaces: Sequence[MappedSpace], restoration: Restoration) -> in
     # The cores are shared in proportion to the pages, and a thread needs a few claims to gain.
     share = sum(writer.page_count for writer in writers) // len(os.sched_getaffinity(0))
     share = max(share, 4 * restore_job.CLAIMED_PAGE_COUNT)
+    if any(len(writer.choose_threads(share)) > _MAX_EARLY_THREAD_COUNT for writer in writers):
+        restoration.sections.wait_for_fetch()  # Only one thread would write the later pages.
     for writer in writers:
         writer.prepare_job(share)
     restoration.calls.run()
     run_batches(pair for writer in writers for pair in writer.start_job())
-    missing: dict[int, array[int]] = {}
-    incomplete = [writer for writer in writers if writer.finish_job(missing)]
-    if incomplete:
-        restoration.sections.request_pages(missing)
+    incomplete = list(writers)
+
+    def finish_jobs() -> dict[int, "array[int]"]:
+        missing: dict[int, array[int]] = {}
+        incomplete[:] = [writer for writer in incomplete if writer.finish_job(missing)]
+        return missing
+
+    def complete_jobs() -> dict[int, "array[int]"]:
         for writer in incomplete:
             writer.complete_job()
         restoration.calls.run()
-        if any(writer.finish_job({}) for writer in incomplete):
-            raise CorruptDataError("the page store lacks pages that it was asked for")
+        return finish_jobs()
+
+    restoration.sections.request_pages(finish_jobs(), complete_jobs)
     for process, _, _ in spaces:
         size = CONTROL_ADDRESSES.start - DIGEST_ADDRESSES.start
         restoration.calls.get_batch(process.leader).add_call(
@@ -117,14 +125,15 @@ class _ProcessWriter:
         page_count = (end - start) // PAGE_SIZE
         self._runs += _RUN.pack(start, page_count, first_page, content)
 
-    def prepare_job(self, share: int) -> None:
-        """Queue the calls that clear the kept pages outside the runs, and map the job's memory.
-
-        The job gets one thread for each `share` of pages.
-        """
-        process, areas, kept_ranges = self._space
+    def choose_threads(self, share: int) -> list[StoppedThread]:
+        """Return one thread for each `share` of pages, as far as the process has threads."""
         thread_count = min(max(1, round(self.page_count / share)), STACK_COUNT)
-        self._threads = [*process.threads.values()][:thread_count]
+        return [*self._space.process.threads.values()][:thread_count]
+
+    def prepare_job(self, share: int) -> None:
+        """Queue the calls that clear the kept pages outside the runs, and map the job's memory."""
+        _, areas, kept_ranges = self._space
+        self._threads = self.choose_threads(share)
         batch = self._pass_store()
         for area in areas:
             if area.start in kept_ranges:

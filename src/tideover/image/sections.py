@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import math
 import mmap
 import os
 from array import array
@@ -16,7 +17,8 @@ from tideover.image.records import PageRun
 from tideover.paging.page_files import PageFiles
 from tideover.paging.slots import MISSING
 
-# Gets the indices of digests by section. Returns the descriptors of a `PageFiles` with those pages.
+# Gets the indices of digests by section. Returns the descriptors of a `PageFiles` with at least one
+# of those pages. Without any index, it waits for the pages that are being fetched.
 PageRequest = Callable[[dict[int, "array[int]"]], list[int]]
 
 
@@ -45,6 +47,7 @@ class PageSections(contextlib.ExitStack):
         self.files, self.store_descriptors = files, store_descriptors
         self.store = PageFiles(store_descriptors) if store_descriptors else None
         self._request_pages = request_pages
+        self._supplied = self.enter_context(contextlib.ExitStack())
         self._readers = [
             PageReader(
                 memoryview(mmap.mmap(file.descriptor, file.size, offset=file.offset)),
@@ -68,20 +71,39 @@ class PageSections(contextlib.ExitStack):
             raise CorruptDataError(f"{run} exceeds a section of {reader.page_count} pages")
         return reader
 
-    def request_pages(self, indices: dict[int, "array[int]"]) -> None:
-        """Make `store` have the pages of these digests."""
-        if self._request_pages is None:
-            count = sum(map(len, indices.values()))
-            raise CorruptDataError(f"the page store lacks {count} pages of the image")
-        self.store_descriptors = self._request_pages(indices)
-        for descriptor in self.store_descriptors:
-            self.callback(os.close, descriptor)
-        self.store = PageFiles(self.store_descriptors)
+    def request_pages(
+        self, indices: dict[int, "array[int]"], find_missing: Callable[[], dict[int, "array[int]"]]
+    ) -> None:
+        """Have `store` get the pages of the digests `indices`, which may take several rounds.
+
+        After each, `find_missing` returns those that are still missing.
+        """
+        previous_count = math.inf
+        while count := sum(map(len, indices.values())):
+            if self._request_pages is None or count >= previous_count:
+                raise CorruptDataError(f"the page store lacks {count} pages of the image")
+            self._replace_store(self._request_pages(indices))
+            previous_count, indices = count, find_missing()
+
+    def wait_for_fetch(self) -> None:
+        """Make `store` have the pages that arrive without a request."""
+        if self._request_pages is not None:
+            self._replace_store(self._request_pages({}))
 
     def request_runs(self, runs: Iterable[PageRun]) -> None:
-        """Make `store` have the pages of `runs`, with one request at most."""
-        if self._request_pages is None or self.store is None:
-            return
+        """Make `store` have the pages of `runs`."""
+        if self._request_pages is not None and self.store is not None:
+            find_missing = functools.partial(self._find_missing, list(runs))
+            self.request_pages(find_missing(), find_missing)
+
+    def _replace_store(self, descriptors: list[int]) -> None:
+        self._supplied.close()
+        for descriptor in descriptors:
+            self._supplied.callback(os.close, descriptor)
+        self.store_descriptors, self.store = descriptors, PageFiles(descriptors)
+
+    def _find_missing(self, runs: list[PageRun]) -> dict[int, "array[int]"]:
+        assert self.store is not None
         missing: dict[int, array[int]] = {}
         for run in runs:
             reader, locations = self.get_reader(run), self.store.get_locations(run.section)
@@ -92,8 +114,7 @@ class PageSections(contextlib.ExitStack):
                     and locations[index] == MISSING
                 ):
                     missing.setdefault(run.section, array("I")).append(index)
-        if missing:
-            self.request_pages(missing)
+        return missing
 
     def iterate_data(
         self, runs: Iterable[PageRun], includes_zeros: bool = False

@@ -40,6 +40,10 @@ class CacheState:
         """Whether an upload or a publication is under way."""
         return bool(self.uploading or self.publishing)
 
+    def is_fetching_from_peer(self, key: BundleKey) -> bool:
+        """Return whether a fetch of the bundle is under way, and not one from the store."""
+        return self._fetching.get(key) is not None
+
     def list_refusals(self) -> tuple[Refusal, ...]:
         """Omit those that a retry has not confirmed, since a release may have been under way."""
         refusals = (refusal for _, refusal in self._refusals.values())

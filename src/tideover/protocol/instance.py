@@ -64,6 +64,7 @@ class InstanceState:
         self._loading = ("", "")
         self._loading_copy_id: object = None
         self._hold_id: str | None = None  # That of the present hold or switch.
+        self._early_load: instructions.Load | None = None
         self._cut: Cut | None = None
         self._source_capture: CaptureSummary | None = None
         self._base_id: str | None = None  # That of the order.
@@ -226,7 +227,10 @@ class InstanceState:
         is_standby = not self.report.is_routed
         is_precopy = is_standby and not (order.source or order.position == self._hold_id)
         is_loadable &= not (is_standby and order.position == self.report.refused_id)
+        load = instructions.Load(self._id, order.position, order.source, is_precopy, is_standby)
         if order.source is None:
+            if is_loadable and not (is_precopy or self._has_joined):
+                self._follow_fetch(load)
             is_loadable &= digest is not None and order.digest in (None, digest)
         if not is_loadable or order.position == self.report.failed_pull_id:
             return
@@ -236,9 +240,15 @@ class InstanceState:
         self._loading_copy_id = self._cache.copy_ids.get((order.position, self._group))
         self._update(phase="loading", generation=None, position=None)
         self._update(has_returned=False, has_exited=False)
-        self._output.append(
-            instructions.Load(self._id, order.position, order.source, is_precopy, is_standby)
-        )
+        self._output.append(load)
+
+    def _follow_fetch(self, load: instructions.Load) -> None:
+        """Start a load that the job waits for, once for each fetch of its bundle."""
+        is_fetching = self._cache.is_fetching_from_peer((load.checkpoint_id, self._group))
+        if is_fetching and load != self._early_load:
+            self._update(position=None)
+            self._output.append(instructions.StartEarlyLoad(self._id, load))
+        self._early_load = load if is_fetching else None
 
     def _resume(self, header: PlanHeader, ballot: Ballot) -> None:
         self._record(

@@ -185,6 +185,15 @@ class PrepareLoad(InstanceInstruction, frozen=True):
     """A `Load` follows, so end the held ranks now, and hash the memory that it will reuse."""
 
 
+class StartEarlyLoad(InstanceInstruction, frozen=True):
+    """Like `PrepareLoad`, but also start `load` on the pages of its bundle's running fetch.
+
+    No event follows. Only an equal `Load` of the same copy uses the result, and only a success.
+    """
+
+    load: Load
+
+
 class CancelPull(InstanceInstruction, frozen=True):
     """Make a running `Load` from a source fail soon, unless it has all of its pages."""
 

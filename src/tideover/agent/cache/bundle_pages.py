@@ -1,5 +1,6 @@
 """The pages to which the pieces of a bundle refer. See `checkpoint.pages`."""
 
+from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
@@ -73,6 +74,17 @@ def split_batches(selections: Sequence[Positions], share_count: int) -> list[Bat
     ]
 
 
+def interleave_batches(batches: list[Batch]) -> list[Batch]:
+    """Order `batches` so that all pieces advance together, and their ranks can load at once."""
+    totals, counts = Counter(index for index, _ in batches), Counter[int]()
+
+    def get_share(batch: Batch) -> float:
+        counts[batch[0]] += 1
+        return (counts[batch[0]] - 0.5) / totals[batch[0]]
+
+    return sorted(batches, key=get_share)
+
+
 class BundlePages:
     """Holds a reference to each page, until every owner has called `release`.
 
@@ -109,6 +121,12 @@ class BundlePages:
     def select_missing(self) -> list[Positions]:
         """Like `select_distinct`, for the pages that the node lacks. Blocks."""
         return self._index.select_by_presence(self.ids, is_present=False)
+
+    def select_missing_among(self, indices: Sequence[Positions]) -> list[Positions]:
+        """Like `select_missing`, among the digests `indices` of each piece. Blocks."""
+        id_arrays = [ids[item] for ids, item in zip(self.ids, indices, strict=True)]
+        positions = self._index.select_by_presence(id_arrays, is_present=False)
+        return [item[selected] for item, selected in zip(indices, positions, strict=True)]
 
     def select_present(self) -> list[Positions]:
         """Like `select_distinct`, for the pages that the node has. Blocks."""

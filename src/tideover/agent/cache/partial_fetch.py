@@ -47,9 +47,7 @@ class PartialFetch:
     async def fetch_pieces(self) -> Bundle:
         """Return the bundle, whose pages may be missing. The source may still be capturing it."""
         entries = await self._run_step(self._fetch.fetch_pieces(self._verify_entries))
-        buffers = [self._fetch.buffers[index] for index in range(len(entries))]
-        bundle = Bundle(self._key, buffers, [entry.byte_count for entry in entries])
-        bundle.pages = self._fetch.pages
+        bundle = self._fetch.create_bundle(entries)
         bundle.entries.set_result(entries)
         return bundle
 

@@ -17,9 +17,10 @@ from typing import TypeVar
 
 import msgspec
 
+from tideover.agent.cache.arrivals import Arrival
 from tideover.agent.cache.buffers import Buffer, get_capacity
-from tideover.agent.cache.bundle_pages import Batch, BundlePages, split_batches
-from tideover.agent.cache.bundles import Part, create_entries, list_parts
+from tideover.agent.cache.bundle_pages import Batch, BundlePages, interleave_batches, split_batches
+from tideover.agent.cache.bundles import Bundle, Part, create_entries, list_parts
 from tideover.agent.cache.capacity import belongs_on_disk, check_replica_room
 from tideover.agent.cache.fetch_meter import FetchMeter
 from tideover.agent.cache.page_index import PageIds, Positions
@@ -56,7 +57,10 @@ class BundleMissingError(Exception):
 
 
 class PeerFetch:
-    """Fetches one bundle from one node. The caller owns `buffers`, by piece index, and `pages`."""
+    """Fetches one bundle from one node. The caller owns `buffers`, by piece index, and `pages`.
+
+    Once `arrival` has a bundle, that owns them, and the caller has one reference to it.
+    """
 
     def __init__(
         self, context: NodeContext, key: BundleKey, source: Source, *, awaits_capture: bool = False
@@ -64,6 +68,7 @@ class PeerFetch:
         self.buffers: dict[int, Buffer] = {}
         self.pages = BundlePages(context.cache.page_store.index)
         self.meter = FetchMeter(0, time.monotonic())
+        self.arrival = Arrival(context.cache, lambda: self.meter.remaining_count, self._prioritize)
         self._context = context
         self._key = key
         self._source = source
@@ -72,6 +77,7 @@ class PeerFetch:
         self._is_cancelled, self._awaits_capture = False, awaits_capture
         self._reused: list[Positions] = []  # The pages that the node had before.
         self._piece_bytes = 0
+        self._urgent_batches: deque[Batch] = deque()
 
     def cancel(self) -> None:
         """Make `run` raise `OSError` soon."""
@@ -87,9 +93,13 @@ class PeerFetch:
         missing afterwards, so the next fetch gets it.
         """
 
+        def start_arrival() -> None:
+            self.arrival.start_pages(self.create_bundle(entries))
+
         async def fetch_and_close() -> None:
             try:
-                await self.fetch_pages()
+                async with self._reporting_corruption():
+                    await self._fetch_pages(None, start_arrival)
             except BaseException:
                 self._is_cancelled = True
                 raise
@@ -143,10 +153,29 @@ class PeerFetch:
         async with self._reporting_corruption():
             await self._fetch_pages(indices)
 
+    def create_bundle(self, entries: list[PieceEntry]) -> Bundle:
+        """Return a bundle of the fetched pieces, which is not hashed."""
+        buffers = [self.buffers[index] for index in range(len(entries))]
+        bundle = Bundle(self._key, buffers, [entry.byte_count for entry in entries])
+        bundle.pages = self.pages
+        return bundle
+
     def close(self) -> None:
         """No fetch is running."""
         self._context.cache.incoming_bytes.pop(self, None)
         self._close_streams(is_valid=True)
+
+    def _prioritize(self, batches: list[Batch]) -> None:
+        """Their pages are skipped when their first batches are due."""
+        self.meter.add_pages(-sum(len(indices) for _, indices in batches), 0)
+        self._urgent_batches += batches
+
+    def _insert_urgent(self, batches: Iterator[Batch]) -> Iterator[Batch]:
+        for batch in batches:
+            with contextlib.suppress(IndexError):
+                while True:
+                    yield self._urgent_batches.popleft()
+            yield batch
 
     async def _add_streams(self, byte_count: int) -> None:
         share_count = self._context.cache.cores.count_even_shares(byte_count)
@@ -244,16 +273,16 @@ class PeerFetch:
             raise CorruptDataError("a piece has a wrong digest")
         return [self.buffers[index].view[:count] for index, count in enumerate(byte_counts)]
 
-    async def _fetch_pages(self, indices: list[Positions] | None) -> None:
+    async def _fetch_pages(
+        self, indices: list[Positions] | None, handle_start: Callable[[], None] = lambda: None
+    ) -> None:
         context, store = self._context, self._context.cache.page_store
 
         def select_missing() -> list[PageIds]:
             if indices is None:
                 store.index.collect_garbage()
                 return self.pages.select_missing()
-            id_arrays = [ids[item] for ids, item in zip(self.pages.ids, indices, strict=True)]
-            positions = store.index.select_by_presence(id_arrays, is_present=False)
-            return [item[selected] for item, selected in zip(indices, positions, strict=True)]
+            return self.pages.select_missing_among(indices)
 
         def send_order(connection: socket.socket, batch: Batch) -> PageIds:
             piece_index, indices = batch
@@ -267,7 +296,7 @@ class PeerFetch:
 
         def receive_batches(connection: socket.socket, batches: Iterator[Batch]) -> None:
             stream, ordered = create_stream(connection), None
-            for batch in batches:
+            for batch in self._insert_urgent(batches):
                 previous, ordered = ordered, send_order(connection, batch)
                 if previous is not None:
                     self._receive_pages(stream, previous)
@@ -283,7 +312,9 @@ class PeerFetch:
         # The whole job waits for a capture, whose slots and cores the pages would take.
         await context.cache.wait_for_captures(context.network.timeout_seconds)
         self.meter = FetchMeter(missing_count, time.monotonic())
-        await self._run_streams(receive_batches, split_batches(selections, len(self._streams)))
+        handle_start()
+        batches = interleave_batches(split_batches(selections, len(self._streams)))
+        await self._run_streams(receive_batches, batches)
 
     def _receive_pages(self, stream: Stream, ids: PageIds) -> None:
         context, store = self._context, self._context.cache.page_store

@@ -97,6 +97,8 @@ class Transfers:
         context, key, source = self._context, instruction.key, instruction.source
         fetch = PeerFetch(context, key, source) if source else StoreFetch(context, key)
         self._fetches[key] = fetch
+        if isinstance(fetch, PeerFetch):
+            context.arrivals[key] = fetch.arrival
         context.tasks.start(self._run_fetch(fetch, instruction))
 
     def cancel_fetch(self, key: BundleKey) -> None:
@@ -153,10 +155,16 @@ class Transfers:
         is_current = self._fetches.get(key) is fetch
         if is_current:
             del self._fetches[key]
+        bundle = None
+        if isinstance(fetch, PeerFetch):
+            bundle = fetch.arrival.bundle
+            fetch.arrival.end_fetch(is_complete=is_current and failure is None)
+            if context.arrivals.get(key) is fetch.arrival:
+                del context.arrivals[key]
         if is_current and failure is None:
             byte_counts = [entry.byte_count for entry in entries]
             buffers = [fetch.buffers[index] for index in range(len(entries))]
-            bundle = Bundle(key, buffers, byte_counts)
+            bundle = bundle or Bundle(key, buffers, byte_counts)
             if isinstance(fetch, PeerFetch):
                 # Concurrent fetches share the link, and shared pages do not cross it.
                 bundle_bytes = sum(entry.total_bytes for entry in entries)
@@ -166,8 +174,12 @@ class Transfers:
                 self.add_sample(key[1], sample)
             context.cache.add_verified(bundle, entries, fetch.pages)
             return
-        for buffer in fetch.buffers.values():
-            context.cache.pool.release(buffer)
+        if bundle is None:
+            for buffer in fetch.buffers.values():
+                context.cache.pool.release(buffer)
+        else:  # A load may still read its pieces.
+            fetch.pages.owner_count += 1
+            context.cache.unpin(bundle)
         context.cache.keep_leftover(key[1], fetch.pages)
         if failure and failure.cause == "cache":
             context.cache.release_leftover(key[1])

@@ -8,6 +8,9 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Literal
 
+from msgspec.structs import replace
+
+from tideover.agent.cache.arrivals import Arrival
 from tideover.agent.cache.bundles import Bundle
 from tideover.agent.cache.partial_fetch import PartialFetch
 from tideover.agent.context import NodeContext
@@ -21,7 +24,7 @@ from tideover.agent.sandboxes.group_settings import create_group_settings
 from tideover.agent.sandboxes.incarnation import Incarnation
 from tideover.agent.sandboxes.link_messages import LinkLost
 from tideover.agent.sandboxes.link_pause import LinkPause
-from tideover.agent.sandboxes.loading import BundleLoad, PageSupplier, PageSupplyError
+from tideover.agent.sandboxes.loading import BundleLoad, EarlyLoad, PageSupplier, PageSupplyError
 from tideover.agent.sandboxes.rank import SandboxRank
 from tideover.agent.sandboxes.rank_links import RankLinks
 from tideover.agent.sandboxes.shadowing import Shadowing
@@ -87,6 +90,7 @@ class SandboxInstance:
         self._block_count, self._sampled_word, self._active_at = 0, 0, time.monotonic()
         self._load_task: asyncio.Task[None] | None = None
         self._pull: PartialFetch | None = None
+        self._early_load: EarlyLoad | None = None
         self._withheld_credit_count = 0
         self._start_sandbox()
         asyncio.get_running_loop().call_soon(self._submit, events.InstanceReady(self.instance_id))
@@ -116,6 +120,8 @@ class SandboxInstance:
                 self.cuts.start_capture(instruction, capture)
             case instructions.Load():
                 self._start_load(instruction)
+            case instructions.StartEarlyLoad():
+                self._start_early_load(instruction.load)
             case instructions.CancelPull():
                 if self._pull is not None:
                     self._pull.cancel()
@@ -211,7 +217,7 @@ class SandboxInstance:
             is_stopped=cuts.is_stopped or self.link_pause.is_active,
             is_awaited=cuts.is_awaited
             or self.link_pause.is_awaited
-            or bool(self._incarnation and self._incarnation.is_awaited)
+            or bool(self._incarnation and self._incarnation.is_awaited and not self._early_load)
             or bool(self._ended_incarnation and not self._ended_incarnation.exit_code.done()),
             traffic=self.links.measure_traffic(inactive_ranks) if is_stalled else None,
             step_count=limit.get_step_count(),
@@ -282,20 +288,58 @@ class SandboxInstance:
     def prepare_load(self) -> None:
         """Replace the sandbox by an empty one. The fork server hashes the memory meanwhile."""
         self._end_incarnation()
+        self._discard_early_load()
+        self._early_load = None
         self._start_sandbox()
 
     def _start_load(self, request: instructions.Load) -> None:
         context, key, source = self._context, (request.checkpoint_id, self.group), request.source
-        self.prepare_load()
-        self.shadowing.is_shadow, self._pull = False, None
+        early, held = self._early_load, context.cache.bundles.get(key)
+        if not (early and early.request == request and held and early.pages is held.pages):
+            early = None
+            self.prepare_load()
+        self.shadowing.is_shadow, self._pull, self._early_load = False, None, None
         if source is None:
             bundle = context.cache.pin(key)
-            self._load_task = context.tasks.start(self._load(request, bundle))
+            self._load_task = context.tasks.start(self._load_from_cache(request, bundle, early))
             self._load_task.add_done_callback(lambda _: context.cache.unpin(bundle))
         else:
             self._pull = PartialFetch(context, key, source)
             self.links.connect_early(source)
             self._load_task = context.tasks.start(self._load_from_source(request, self._pull))
+
+    def _start_early_load(self, request: instructions.Load) -> None:
+        self.prepare_load()
+        self.shadowing.is_shadow = False
+        if arrival := self._context.arrivals.get((request.checkpoint_id, self.group)):
+            self._load_task = self._context.tasks.start(self._load_early(arrival))
+            self._early_load = EarlyLoad(request, self._load_task)
+
+    def _discard_early_load(self) -> None:
+        if self._early_load:
+            self._early_load.task.cancel()
+            self._early_load.pages = None
+
+    async def _load_early(self, arrival: Arrival) -> None:
+        early = self._early_load
+        assert early is not None
+        if bundle := await arrival.pin_bundle():
+            with self._context.cache.unpinning(bundle):
+                early.pages = bundle.pages
+                result = await self._load(early.request, bundle, arrival.wait_for_pages)
+            early.result = result if isinstance(result, events.LoadDone) else None
+
+    async def _load_from_cache(
+        self, request: instructions.Load, bundle: Bundle, early: EarlyLoad | None
+    ) -> None:
+        """A failure of `early` is repeated, so that its cause is found and reported as usual."""
+        if early is not None:
+            await early.task
+            if early.result is None and not self._has_failed:
+                self.prepare_load()
+        result = early.result if early else None
+        if not self._has_failed and (event := result or await self._load(request, bundle)):
+            self._submit(event)
 
     async def _load_from_source(self, request: instructions.Load, pull: PartialFetch) -> None:
         async with pull:
@@ -304,12 +348,17 @@ class SandboxInstance:
             except OSError as error:
                 self._submit(events.LoadFailed(self.instance_id, "source", repr(error)))
             else:
-                await self._load(request, bundle, pull.fetch_pages)
+                event = await self._load(request, bundle, pull.fetch_pages)
+                if isinstance(event, events.LoadDone):
+                    digest = compute_bundle_digest(bundle.key, bundle.entries.result())
+                    event = replace(event, digest=digest)
+                if event is not None:
+                    self._submit(event)
 
     async def _load(
         self, request: instructions.Load, bundle: Bundle, supply_pages: PageSupplier | None = None
-    ) -> None:
-        """Restore the pinned `bundle` after `prepare_load`, and submit the result.
+    ) -> events.LoadDone | events.LoadFailed | None:
+        """Restore the pinned `bundle` after `prepare_load`. Return None if the sandbox has ended.
 
         With `supply_pages` the bundle is partial, and has just been verified.
         """
@@ -330,18 +379,17 @@ class SandboxInstance:
             await load.report_damage()
             await self._reset_ranks()
             cause: Literal["bundle", "source"] = "source" if supply_pages else "bundle"
-            self._submit(events.LoadFailed(self.instance_id, cause, str(error)))
+            return events.LoadFailed(self.instance_id, cause, str(error))
         except ConnectionError:
-            pass  # `_handle_exit` reports it.
+            return None  # `_handle_exit` reports it.
         else:
             if restored.is_refused:
-                self.prepare_load()
+                self._end_incarnation()
+                self._start_sandbox()
                 message = "a rank has bound an address of the host"
-                self._submit(events.LoadFailed(self.instance_id, "address", message))
-                return
+                return events.LoadFailed(self.instance_id, "address", message)
             self.cuts.is_at_boundary = restored.is_at_boundary
-            digest = supply_pages and compute_bundle_digest(bundle.key, bundle.entries.result())
-            self._submit(events.LoadDone(self.instance_id, restored.step, interrupted_word, digest))
+            return events.LoadDone(self.instance_id, restored.step, interrupted_word)
 
     async def _reset_ranks(self) -> None:
         if self._ended_incarnation:
@@ -424,6 +472,8 @@ class SandboxInstance:
     def _fail(self, failure: Failure) -> None:
         if self.shadowing.is_shadow:
             self.shadowing.end_shadow(failure.message)
+        elif self._early_load:
+            self._discard_early_load()
         elif not (self._has_failed or self._is_stopped):
             self._has_failed = True
             word = min(self.limit.get_steps())

@@ -4,20 +4,23 @@ import asyncio
 import contextlib
 from array import array
 from collections.abc import AsyncIterator, Awaitable, Callable
+from dataclasses import dataclass
 from typing import NoReturn
 
 import msgspec
 
+from tideover.agent.cache.bundle_pages import BundlePages
 from tideover.agent.cache.bundles import Bundle, BundleCache
 from tideover.agent.cache.spill import prepare_load
 from tideover.agent.files.service import FileService
 from tideover.errors import CorruptDataError
-from tideover.protocol import instructions
+from tideover.protocol import events, instructions
 from tideover.supervisor import messages
 from tideover.support.async_channel import AsyncChannel
 from tideover.support.channel import create_socket_pair
 
-# Adds the pages of these digests, by the index of their piece, to the partial bundle.
+# Adds at least one page of these digests, by the index of their piece, to the partial bundle. With
+# no digest, it waits for the pages that arrive by themselves.
 PageSupplier = Callable[[dict[int, "array[int]"]], Awaitable[None]]
 
 _decoder = msgspec.msgpack.Decoder(messages.PagesMissing)
@@ -25,6 +28,21 @@ _decoder = msgspec.msgpack.Decoder(messages.PagesMissing)
 
 class PageSupplyError(Exception):
     """The pages of a partial bundle cannot be fetched."""
+
+
+@dataclass
+class EarlyLoad:
+    """The state of `instructions.StartEarlyLoad`, until a `Load` takes it over.
+
+    Attributes:
+        pages: Identifies the copy that it loads. None before its start and after a failure.
+        result: Set when the sandbox has the bundle.
+    """
+
+    request: instructions.Load
+    task: "asyncio.Task[None]"
+    pages: BundlePages | None = None
+    result: events.LoadDone | None = None
 
 
 class BundleLoad:
@@ -91,6 +109,7 @@ class BundleLoad:
         while True:
             indices = (await self._requests.get()).indices
             assert self._supply_pages is not None
+            await self._open_stores.aclose()  # The sandbox has stopped reading their locations.
             try:
                 await self._supply_pages({key: array("I", data) for key, data in indices.items()})
             except OSError as error:
