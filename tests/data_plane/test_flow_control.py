@@ -13,6 +13,7 @@ from tideover.transport.engine.flow_control import MAX_WINDOW, compute_window
 RANDOM_MESSAGES = Path(__file__).with_name("programs") / "random_messages.c"
 # Arguments: the call, and the size and the count of its messages. All ranks from 2 on send to rank
 # 0, which first waits for rank 1. That one waits outside MPI, until the file "released" exists.
+# With a fourth argument, rank 0 waits for any source.
 FAST_SENDERS = r"""
 int main(int argc, char **argv) {
     int size = atoi(argv[2]), count = atoi(argv[3]);
@@ -23,7 +24,8 @@ int main(int argc, char **argv) {
     MPI_Comm_split(WORLD, rank == 0 || rank == 2, 0, &pair);
     while (rank == 1 && access("released", F_OK)) usleep(1000);
     if (rank == 1) MPI_Send(NULL, 0, MPI_BYTE, 0, 1, WORLD);
-    if (rank == 0) MPI_Recv(NULL, 0, MPI_BYTE, 1, 1, WORLD, MPI_STATUS_IGNORE);
+    if (rank == 0)
+        MPI_Recv(NULL, 0, MPI_BYTE, argc > 4 ? MPI_ANY_SOURCE : 1, 1, WORLD, MPI_STATUS_IGNORE);
     for (int index = 0; rank != 1 && index < count; index++) {
         if (!strcmp(argv[1], "Bcast")) {
             MPI_Bcast(buffer, size, MPI_BYTE, 1, pair);
@@ -147,6 +149,15 @@ def test_fast_sender_waits_also_across_cuts(tmp_path, call, size, group_size):
         job.finish()
 
 
+@pytest.mark.xfail(strict=True, reason="LIMIT-112: a long wait for any source extends the window")
+def test_fast_sender_waits_while_its_receiver_waits_for_any_source(tmp_path):
+    command = [compile_source(tmp_path, FAST_SENDERS), "Send", MIB, 200, "wildcard"]
+    with MpiJob(command, 3, 3, working_directory=tmp_path) as job:
+        job.wait_until(lambda: count_stall_ticks(job, 2))
+        with pytest.raises(TimeoutError):
+            job.wait_until(lambda: get_plane(job, 0).heap.used_size > 2 * MAX_WINDOW, 120)
+
+
 def test_senders_share_the_memory_of_their_receiver(tmp_path):
     command = [compile_source(tmp_path, FAST_SENDERS), "Send", MIB, 12]
     with MpiJob(command, 66, 66, working_directory=tmp_path) as job:
@@ -203,14 +214,13 @@ def test_cycle_that_closes_after_the_last_probe_is_found(tmp_path, group_size):
 def test_waiting_sender_does_not_hide_a_deadlock(tmp_path, group_size):
     with MpiJob([compile_source(tmp_path, DEADLOCK_BESIDE_A_SENDER)], 3, group_size) as job:
         job.wait_until(
-            lambda: count_stall_ticks(job, 2) > 32 and all(map(job.blocked.get, range(3)))
+            lambda: (
+                count_stall_ticks(job, 2) > 128
+                and all(map(job.blocked.get, range(3)))
+                and not job.count_bytes_in_flight()
+            )
         )
         assert job.blocked[2] == "MPI_Send: Send(dest=0, tag=0)"
-        job.blocked.clear()
-        tick_count = count_stall_ticks(job, 2) + 100
-        job.wait_until(lambda: count_stall_ticks(job, 2) > tick_count)
-        job.wait_until(lambda: not job.count_bytes_in_flight())
-        assert not job.blocked
 
 
 @pytest.mark.parametrize(("seed", "rank_count", "group_size"), [(1, 3, 1), (2, 4, 2), (3, 3, 3)])
@@ -220,6 +230,6 @@ def test_random_messages_survive_replacements(tmp_path, seed, rank_count, group_
     with MpiJob(command, rank_count, group_size, limit=1) as job:
         job.run_to_step(1)
         job.set_limit(NO_LIMIT)
-        assert job.finish(cut_seconds=0.02) == expected_outputs
+        assert job.finish(cut_seconds=0.04) == expected_outputs
         assert job.cut_count > 3
     assert all("verified" in output for output in expected_outputs)

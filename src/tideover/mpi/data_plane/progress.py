@@ -173,7 +173,7 @@ def advance_wait(plane: Plane, call: Call, route: Route, wait: Wait) -> None:
     """Return once something may have changed, or the rank is parked."""
     engine, policy = plane.engine, plane.engine.policy
     while True:
-        has_moved = serve_stalls(plane, call, route)
+        has_moved = serve_stalls(plane, call, Route(0) if wait.is_expected else route)
         has_moved |= poll_links(engine, wait.is_draining)
         if _finish_poll(plane, has_moved) or plane.client.is_parked:
             break

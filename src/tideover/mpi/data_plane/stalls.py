@@ -16,7 +16,7 @@ Replies have the same words, and return on the probe's path. None of them counts
 
 from tideover.mpi.data_plane import constants
 from tideover.mpi.data_plane.cache import find_communicator
-from tideover.mpi.data_plane.client import BOUNDARY_STAGE, RETURN_STAGE, Call
+from tideover.mpi.data_plane.client import Call
 from tideover.mpi.data_plane.control import withdraw_blocked_report
 from tideover.mpi.data_plane.requests import get_world_rank, look_up_handle
 from tideover.mpi.data_plane.state import Plane, Request, Route
@@ -76,9 +76,12 @@ _DEPENDENCY_SIZE = get_size(_Dependency)
 
 @native
 def serve_stalls(plane: Plane, call: Call, route: Route) -> bool:
-    """Call in a test, and repeatedly in a wait. Return whether a send was released."""
+    """Call in a test, and repeatedly in a wait. Return whether a send was released.
+
+    `route` is 0 if the call's own work has ended: at a step boundary, or at a shadow's mark.
+    """
     engine = plane.engine
-    if engine.owes_retries and (route.is_immediate or call.stage == BOUNDARY_STAGE):
+    if engine.owes_retries and (not route or route.is_immediate):
         request_retries(engine)
     if not engine.probes.first and not engine.waiting_count:
         engine.is_extending = False
@@ -117,8 +120,8 @@ def request_retries(engine: Engine) -> None:
 def _find_dependency(plane: Plane, call: Call, route: Route, dependency: _Dependency) -> None:
     dependency.source, dependency.send = _NO_RANK, Operation(0)
     dependency.collective = Collective(0)
-    dependency.is_global = call.stage == BOUNDARY_STAGE or call.stage == RETURN_STAGE
-    dependency.is_uncertain = route.is_immediate or plane.client.entered_count > 1
+    dependency.is_global = not route
+    dependency.is_uncertain = route != 0 and (route.is_immediate or plane.client.entered_count > 1)
     if dependency.is_global or dependency.is_uncertain:
         return
     kind, arguments, request = route.kind, call.arguments, Request(0)

@@ -36,7 +36,7 @@ from tideover.transport.engine.state import (
 )
 from tideover.transport.messages import CREDIT_CONTEXT, PAYLOAD_CONTEXT
 
-# No MPI library sends a larger message before its receive, so only unsafe programs rely on that.
+# By default, MPICH and Open MPI complete no larger send before its receive.
 MAX_SMALL_SIZE = 1 << 16
 # The receiver's memory for a message, besides its payload.
 MESSAGE_COST = 256
