@@ -22,5 +22,5 @@ The node also examines the checkpoints of `--keep`, up to the newest one that do
 from an old record. To hold that in every record would add a third to each. A kept checkpoint that needs the chunk is skipped and not revoked, so its arrays can still be exported.
 
 **What remains.** The job's copy of an input that has changed or gone cannot be computed again, and its loss stops the job by name.
-The nodes' caches end with the ranks, so the final publication cannot use them (OPS-404).
+The nodes' caches end at any loss or notice during the final publication.
 A published file is a source only if the published files have the whole chunk.

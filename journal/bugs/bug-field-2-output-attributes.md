@@ -13,5 +13,7 @@ of every directory that it has changed, so the last one does. `failures/` gets t
 
 **Cost.** A change of only the time or the mode rewrites a file during the run. S3, and a file server of an earlier release, keep no attributes.
 
-**Open (KB-18).** A link to a large input or to a directory is still only named in a message. A store refuses every path with a link, so that a client of the file server cannot leave its job's directory.
+**Links (KB-18).** A directory store gets a link to a directory of `output/` as a relative link, and one to an unchanged input as a link to the host's path. It is staged and fenced like a file.
+
+**Open (KB-18).** Elsewhere such a link is still only named in a message. S3 has no links. The file server checks a path for links before it opens it, so a client that could create one in between could leave its job's directory.
 An unmounted store has [its own file](bug-kb-18-unmounted-store.md).

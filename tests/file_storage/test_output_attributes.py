@@ -190,8 +190,8 @@ async def test_links_to_directories_and_inputs_are_published(job, root):
     targets = {"latest": "runs/2", "runs/inputs": "../data", "runs/2/up": "..", "hidden": "store"}
     for name, target in targets.items():
         group.add_file(name, 0, stat.S_IFLNK, link_target=target.encode())
-    bundles = await job.commit(is_final=True)
-    await job.publish(bundles, is_final=True)
+    await job.commit(is_final=True)
+    await job.commit(is_final=True)
     links = {name: os.readlink(root / "output" / name) for name in targets.keys() - {"hidden"}}
     inputs = str(job.launch_directory / "data")
     assert links == {"latest": "runs/2", "runs/inputs": inputs, "runs/2/up": ".."}

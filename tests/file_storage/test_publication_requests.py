@@ -12,6 +12,7 @@ from tests.file_storage.harness import JOB_ID, MIB, TIMEOUT_SECONDS, on_all_stor
 from tideover.agent.files import publications
 from tideover.filesystem.content.chunks import compute_digest, get_chunk_key
 from tideover.filesystem.publication import file_writer, final_plan, progress
+from tideover.store.directory import DirectoryStore
 from tideover.store.file_server import client
 from tideover.store.s3_settings import PART_SIZE
 
@@ -83,6 +84,27 @@ async def test_chunks_of_small_files_are_read_once(job, is_final):
         await job.commit(is_final)
     assert job.read_files() == expected
     assert len(list_chunk_reads(get)) < 1.5 * len(set(list_chunk_reads(get)))
+    with count_chunk_reads(job) as get:  # A comparison.
+        await job.commit(is_final=True)
+    assert len(list_chunk_reads(get)) < 1.5 * len(set(list_chunk_reads(get)))
+
+
+@on_all_stores
+async def test_interleaved_chunks_of_a_file_are_read_once(job):
+    """Each checkpoint adds one value to the series of each station."""
+    group, expected = await job.start(), bytearray(LARGE_DATA[: 40 * 8 * 100])
+    inode = group.add_file("series", len(expected))
+    for step in range(40):
+        for offset in range(8 * step, len(expected), 8 * 40):
+            await group.contents.write(inode, offset, bytes(expected[offset : offset + 8]))
+        group.contents.save()
+    for _ in ("write", "comparison"):
+        with patch.object(
+            DirectoryStore, "get", autospec=True, side_effect=DirectoryStore.get
+        ) as get:
+            await job.commit(is_final=True)
+        assert sum(call.args[1].startswith("chunks/") for call in get.call_args_list) < 80
+        assert job.read_files() == {"series": expected}
 
 
 async def test_listings_of_the_output_do_not_grow_with_the_number_of_groups(job):

@@ -288,8 +288,13 @@ class Store(ABC):
     def set_attributes(self, attributes: Mapping[str, FileAttributes]) -> None:  # noqa: B027
         """Apply `attributes` to the files that exist, by key, and create the directories."""
 
-    def move_special_files(self, prefix: str, target_prefix: str) -> None:  # noqa: B027
-        """Move what a user has put below `prefix` and no listing shows, such as symbolic links."""
+    def move_special_files(  # noqa: B027
+        self, prefix: str, target_prefix: str, kept_links: Mapping[str, bytes] | None = None
+    ) -> None:
+        """Move what a user has put below `prefix` and no listing shows, such as symbolic links.
+
+        A link stays if `kept_links` has its target under its key.
+        """
 
     def create_root(self) -> None:  # noqa: B027
         """Create the job's directory, if the back end has directories."""

@@ -1,7 +1,8 @@
 """The contents of a write, of which the file server can take ranges from its own objects."""
 
 import functools
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
+from typing import cast
 
 import msgspec
 import xxhash
@@ -49,19 +50,21 @@ class ContentReader:
 
         self._read_source = read_source
 
-    def read_content(self, content: Content) -> Iterator[bytes]:
-        """Yield the verified bytes of each item, or raise `InvalidSourceError`."""
-        for item in content:
-            if isinstance(item, ObjectRange):
-                source = self._read_source(item.key, item.digest)
-                if not 0 <= item.offset <= item.offset + item.size <= len(source):
-                    raise InvalidSourceError(f"{item} exceeds the object's {len(source)} bytes")
-                yield source[item.offset : item.offset + item.size]
-            else:
-                yield item
+    def read_content(self, content: Content) -> list[bytes]:
+        """Return the verified bytes of each item, or raise `InvalidSourceError`."""
+        results = [item if isinstance(item, bytes) else b"" for item in content]
+        ranges = [pair for pair in enumerate(content) if isinstance(pair[1], ObjectRange)]
+        # Strided writes interleave more objects than the cache holds.
+        for index, item in sorted(cast(list[tuple[int, ObjectRange]], ranges), key=_get_range_key):
+            source = self._read_source(item.key, item.digest)
+            if not 0 <= item.offset <= item.offset + item.size <= len(source):
+                raise InvalidSourceError(f"{item} exceeds the object's {len(source)} bytes")
+            results[index] = source[item.offset : item.offset + item.size]
+        return results
 
     def has_content(self, read_bytes: Callable[[int], bytes], content: Content) -> bool:
         """Return whether the results of `read_bytes(size)` are the bytes of `content`."""
+        items, actual = list[bytes | ObjectRange](), list[bytes]()
         for item in content:
             data = read_bytes(get_item_size(item))
             is_whole_object = (
@@ -69,6 +72,11 @@ class ContentReader:
                 and (item.offset, item.size) == (0, len(data))
                 and xxhash.xxh3_128_digest(data) == item.digest
             )
-            if not is_whole_object and data != next(self.read_content([item])):
-                return False
-        return True
+            if not is_whole_object:
+                items.append(item)
+                actual.append(data)
+        return actual == self.read_content(items)
+
+
+def _get_range_key(pair: tuple[int, ObjectRange]) -> str:
+    return pair[1].key

@@ -225,8 +225,7 @@ class DirectoryStore(Store):
                     for index in range(start, min(start + _MAX_OPEN_FILE_COUNT, len(names))):
                         files.append(file := self.staging_directory.create_file(names[index]))
                         open_files.callback(file.close)
-                        for data in reader.read_content(contents[index]):
-                            file.write(data)
+                        file.write_all(reader.read_content(contents[index]))
                         file.start_sync()
                     for file in files:
                         file.sync_and_close()
@@ -285,8 +284,7 @@ class DirectoryStore(Store):
         else:
             with closing(file):
                 try:
-                    for data in ContentReader(self.get).read_content(content):
-                        file.write(data)
+                    file.write_all(ContentReader(self.get).read_content(content))
                     file.start_sync()
                 finally:
                     is_staged = file.sync_shared(upload.attributes.mtime_ns)
@@ -323,15 +321,20 @@ class DirectoryStore(Store):
             for directory in {path.parent for path in directories}:
                 self._sync_directories(directory)
 
-    def move_special_files(self, prefix: str, target_prefix: str) -> None:
+    def move_special_files(
+        self, prefix: str, target_prefix: str, kept_links: Mapping[str, bytes] | None = None
+    ) -> None:
         source, target = self._get_path(prefix), self._get_path(target_prefix)
         directories = [source]
+        targets = {self.root / key: os.fsdecode(item) for key, item in (kept_links or {}).items()}
         while directories:
             directory = directories.pop()
             with translate_os_errors("list", directory), suppress(*_ABSENT_ERRORS):
                 for entry in list(os.scandir(directory)):
                     if entry.is_dir(follow_symlinks=False):
                         directories.append(Path(entry))
+                    elif entry.is_symlink() and targets.get(Path(entry)) == os.readlink(entry):
+                        continue
                     elif not entry.is_file(follow_symlinks=False):
                         self._move_file(Path(entry), target / Path(entry).relative_to(source))
 

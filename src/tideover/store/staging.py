@@ -125,6 +125,12 @@ class StagedFile:
                 self._offset += byte_count
                 view = view[byte_count:]
 
+    def write_all(self, parts: list[bytes]) -> None:
+        """Append `parts`. If they are small, that is one call."""
+        is_small = sum(map(len, parts)) < len(parts) * MIN_DIRECT_BYTES // 16
+        for data in [b"".join(parts)] if is_small else parts:
+            self.write(data)
+
     def write_through(self, data: Bytes) -> None:
         """Append `data`. If it is large and page-aligned, wait until the device or server has it.
 

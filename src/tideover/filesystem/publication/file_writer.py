@@ -33,6 +33,7 @@ MAX_SMALL_FILE_BYTES = GUARDED_PART_SIZE
 BATCH_BYTES = 1 << 20  # A batch ends with the file that reaches this.
 MAX_BATCH_FILE_COUNT = 256
 CACHED_CHUNK_COUNT = 32
+MAX_RANGE_COUNT = 1 << 18  # More would exceed the size of a request to the file server.
 # With 100 ms of latency, each read of a chunk in flight adds 10 MB/s.
 READS_PER_TRANSFER = 4
 # Each holds a batch or a part. While the job runs, they share the node with the ranks.
@@ -238,13 +239,20 @@ class FileWriter:
             different_paths = {item.path for item in pieces if not self._compare_batch([item])[0]}
             return [item.path not in different_paths for item in batch]
 
-        def compare_range(item: FileRange) -> bool:
-            data = store.get_range(get_output_key(item.path), item.start, item.end - item.start)
-            stream, parts = io.BytesIO(data), tree.list_range_parts(*item)
-            return all(tree.matches_part(stream.read(part.size), part) for part in parts)
+        def read_range(item: FileRange) -> bytes:
+            return store.get_range(get_output_key(item.path), item.start, item.end - item.start)
 
         with self._reserve_buffer(byte_count):
-            return list(self._reads.map(compare_range, batch))
+            results, unmatched = [True] * len(batch), list[tuple[int, Part, bytes]]()
+            for index, stored in enumerate(self._reads.map(read_range, batch)):
+                stream = io.BytesIO(stored)
+                for part in tree.list_range_parts(*batch[index]):
+                    if not part.is_whole_chunk(data := stream.read(part.size)):
+                        unmatched.append((index, part, data))
+            expected = self._read_parts([part for _, part, _ in unmatched])
+            for (index, _, data), expected_data in zip(unmatched, expected, strict=True):
+                results[index] &= data == expected_data
+            return results
 
     def _transfer(
         self,
@@ -259,7 +267,7 @@ class FileWriter:
             if is_paced:
                 for item in ranges:
                     self._tree.pace_transfer(item.end - item.start)
-            if self._store.can_read_ranges():
+            if self._store.can_read_ranges() and sum(map(len, part_lists)) <= MAX_RANGE_COUNT:
                 with contextlib.suppress(InvalidSourceError):
                     return send([list(map(self._refer_to_part, parts)) for parts in part_lists])
             data = iter(self._read_parts([part for parts in part_lists for part in parts]))

@@ -139,7 +139,9 @@ class FinalPublisher:
     def _prepare_output(self, group_count: int) -> FinalPlan:
         store, tree = self._store, self._tree
         self.fence_writers()
-        store.move_special_files(OUTPUT_DIRECTORY_NAME, UNKNOWN_OUTPUT_DIRECTORY_NAME)
+        # This node may be suspended here until another has published the links.
+        links = {get_output_key(path): link.target for path, link in tree.assign_links()[0].items()}
+        store.move_special_files(OUTPUT_DIRECTORY_NAME, UNKNOWN_OUTPUT_DIRECTORY_NAME, links)
         sizes = list_output_sizes(store)
         receipts = read_receipts(store, self._job_id) if sizes else {}
         sizes = self._remove_surplus_files(sizes, receipts)

@@ -52,6 +52,10 @@ class Part(msgspec.Struct, frozen=True, array_like=True, gc=False):
     digest: bytes = b""
     input_path: bytes = b""
 
+    def is_whole_chunk(self, data: Bytes) -> bool:
+        """Return whether its digest shows that `data` is this part, without a read of the chunk."""
+        return (self.offset, self.size, self.digest) == (0, len(data), compute_digest(data))
+
 
 class OutputFile(NamedTuple):
     """Files with the same `version` have the same bytes."""
@@ -127,17 +131,13 @@ class FileContents:
             for part in file.parts:
                 while len(buffer) < part.size and (received := next(stream, None)) is not None:
                     buffer += received
-                if not self.matches_part(buffer[: part.size], part):
-                    return False
+                data = buffer[: part.size]
                 del buffer[: part.size]
+                if not (part.is_whole_chunk(data) or data == self.read_part(part)):
+                    return False
         except FileNotFoundError:
             return False
         return True
-
-    def matches_part(self, data: Bytes, part: Part) -> bool:
-        """Return whether `data` is the bytes of `part`. A whole chunk is not read for that."""
-        is_whole_chunk = (part.offset, part.digest) == (0, compute_digest(data))
-        return len(data) == part.size and (is_whole_chunk or data == self.read_part(part))
 
     def pace_transfer(self, byte_count: int) -> None:
         """Wait until `byte_count` more bytes may be written."""

@@ -191,7 +191,10 @@ class FileServerStore(S3Store):
                 SET_ATTRIBUTES_KEY, dict(items[start : start + ATTRIBUTES_BATCH_SIZE])
             )
 
-    def move_special_files(self, prefix: str, target_prefix: str) -> None:
+    def move_special_files(
+        self, prefix: str, target_prefix: str, kept_links: Mapping[str, bytes] | None = None
+    ) -> None:
+        assert not kept_links
         self._send_command(MOVE_SPECIAL_FILES_KEY, (prefix, target_prefix))
 
     def _send_command(self, key: str, arguments: object) -> None:
