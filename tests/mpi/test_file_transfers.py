@@ -99,6 +99,71 @@ def test_transfers_with_gaps_take_few_calls(job, suffix):
     assert max(map(int, words[::2])) < 500
 
 
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_rows_take_few_calls_and_are_visible_at_once(job, node_count):
+    """The ranks take turns. No call of MPI follows a rank's rows before the other has used them."""
+    source = """
+        import time
+
+        def wait_for_turn(turn):
+            while not os.path.exists(f"turn{turn}"):
+                time.sleep(0.01)
+
+        file.Set_view(0, MPI.BYTE, MPI.BYTE)
+        descriptor, row, offsets = os.open("frame", os.O_RDWR), bytearray(8), range(0, 64_000, 16)
+        for turn in range(4):
+            if turn % 2 == comm.rank:
+                initial_count = count_calls()
+                for offset in offsets:
+                    file.Write_at(offset + 100_000 * turn, b"%8d" % offset)
+                print(count_calls() - initial_count < 400)
+                Path(f"turn{turn}a").touch(), wait_for_turn(f"{turn}b")
+                initial_count = count_calls()
+                for offset in offsets[:-10]:
+                    file.Read_at(offset + 100_000 * turn, row)
+                    assert row == (b"%8d" % offset if offset != 63_200 else b"replaced")
+                print(count_calls() - initial_count < 400)
+                Path(f"turn{turn}c").touch(), wait_for_turn(f"{turn}d")
+                file.Read_at(offsets[-10] + 100_000 * turn, row)
+                assert row == b"replaced"
+            else:
+                wait_for_turn(f"{turn}a")
+                if turn < 2:
+                    assert os.fstat(descriptor).st_size == 100_000 * turn + offsets[-1] + 8
+                os.pwrite(descriptor, b"replaced", 100_000 * turn + 63_200)
+                assert int(os.pread(descriptor, 8, 100_000 * turn + offsets[-1])) == offsets[-1]
+                Path(f"turn{turn}b").touch(), wait_for_turn(f"{turn}c")
+                os.pwrite(descriptor, b"replaced", 100_000 * turn + offsets[-10])
+                Path(f"turn{turn}d").touch()
+        file.Close()
+    """
+    assert run_job(job, node_count, 2 // node_count, source) == ["True"] * 8
+
+
+def test_rows_of_two_files_and_of_a_rank_that_exits_reach_their_files(job):
+    source = """
+        for name in "ab":
+            file.Close()
+            file = MPI.File.Open(comm, name, MPI.MODE_CREATE | MPI.MODE_RDWR)
+            for index in range(1000):
+                file.Write_at(8 * index + 4 * comm.rank, name.encode() * 4)
+            row = bytearray(4)
+            for index in range(1000 if name == "a" else 0):
+                file.Read_at(8 * index + 4 * comm.rank, row)
+                assert row == b"aaaa"
+        other = MPI.File.Open(comm, "c", MPI.MODE_CREATE | MPI.MODE_RDWR)
+        other.Read_at(4000, row := bytearray(4))
+        assert not any(row)
+        for index in range(2000):
+            (file if index % 100 else other).Write_at(8000 + 8 * index + 4 * comm.rank, b"last")
+    """
+    run_job(job, 2, 1, source)
+    output, rows = job.read_output(), [b"last" * 2, bytes(8)]
+    assert output["a"] == b"a" * 8000
+    assert output["b"] == b"b" * 8000 + b"".join(rows[not index % 100] for index in range(2000))
+    assert output["c"] == bytes(8000) + (rows[0] + rows[1] * 99) * 19 + rows[0]
+
+
 def test_read_with_gaps_in_a_plain_directory_takes_few_calls(tmp_path):
     """KB-59"""
     (tmp_path / "frame").write_bytes(bytes(1_200_000))

@@ -72,3 +72,4 @@ class ServerContext:
     contents: ContentStore
     checks_permissions: bool  # False for root, as on any other file system.
     is_restoring: bool
+    mailbox_descriptor: int | None = None

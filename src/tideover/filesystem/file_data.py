@@ -82,8 +82,16 @@ class FileData:
     # On the group of the program.
 
     async def read(
-        self, inode: int, offset: int, size: int, *, is_for_cache: bool, may_lease: bool = False
+        self,
+        inode: int,
+        offset: int,
+        size: int,
+        *,
+        is_for_cache: bool,
+        may_lease: bool = False,
+        prefers_lease: bool = False,
     ) -> bytes:
+        """With `prefers_lease`, ask for one even if this group has the bytes."""
         known = self._context.kernel[inode]
         if is_for_cache and known.session:
             await self._caches.register_read(inode, known.session)
@@ -94,7 +102,7 @@ class FileData:
         home = self._context.placement.get_home(inode)
         if self._context.is_restoring:
             return await self._read_without_peers(inode, home, offset, size)
-        if may_lease and not is_for_cache and self._needs_lease(inode, offset):
+        if may_lease and not is_for_cache and (prefers_lease or self._needs_lease(inode, offset)):
             request_copy = functools.partial(self._read_range, inode, offset, size, self._group)
             if (
                 data := await self.read_leases.try_read(inode, offset, size, request_copy)
@@ -117,9 +125,11 @@ class FileData:
         ]
         return has_lease, b"".join(await gather_results(calls)) if calls else data
 
-    async def try_leased_write(self, inode: int, offset: int, data: bytes, tid: int) -> bool:
+    async def try_leased_write(
+        self, inode: int, offset: int, data: bytes, tid: int, *, prefers_lease: bool = False
+    ) -> bool:
         """Return whether the write is done. A lease for the thread's next ones may follow."""
-        if not self._needs_lease(inode, offset) or len(data) > MAX_RELAYED_BYTES:
+        if not (prefers_lease or self._needs_lease(inode, offset)) or len(data) > MAX_RELAYED_BYTES:
             return False
         home = self._context.placement.get_home(inode)
 

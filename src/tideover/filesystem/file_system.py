@@ -51,7 +51,13 @@ class Storage(PeerHost, Protocol):
 class FileSystem:
     """Call `connect_storage` first, and then `load_metadata`. Both need a running event loop."""
 
-    def __init__(self, settings: FileServerSettings, fuse_descriptors: FuseDescriptors) -> None:
+    def __init__(
+        self,
+        settings: FileServerSettings,
+        fuse_descriptors: FuseDescriptors,
+        mailbox_descriptor: int | None = None,
+    ) -> None:
+        self._mailbox_descriptor = mailbox_descriptor
         self._settings, self._fuse_descriptors = settings, fuse_descriptors
         self._log: ReadLog | None = None
         self._replay: ReadReplay | None = None
@@ -89,6 +95,7 @@ class FileSystem:
             self._storage.contents,
             checks_permissions=os.geteuid() != 0,
             is_restoring=segments is not None,
+            mailbox_descriptor=self._mailbox_descriptor,
         )
         inodes = Inodes(context)
         directories, caches = Directories(context, inodes), PageCaches(context, inodes)

@@ -1,6 +1,7 @@
-"""The native functions of `range_requests.py`."""
+"""The native functions of `range_requests.py` and `mailbox_requests.py`."""
 
 from tideover.filesystem.records import MAX_FILE_BYTES
+from tideover.mpi.data_plane.mailboxes import Mailbox, close_for_writes
 from tideover.mpi.data_plane.ranges import (
     NO_LIMIT,
     SERIES_SIZE,
@@ -48,3 +49,8 @@ def take_part(cursor: Cursor, ranges: RangeList, end_offset: int) -> int:
 def copy_part(address: int, list_size: int, origin: int, data: int, is_packing: int) -> int:
     copy_ranges(address, list_size, origin, data, NO_LIMIT, is_packing != 0)
     return 0
+
+
+@callback
+def close_mailbox(mailbox: Mailbox) -> int:
+    return close_for_writes(mailbox)

@@ -24,6 +24,7 @@ from tideover.filesystem.content.extents import BLOCK_BYTES
 from tideover.filesystem.context import ServerContext
 from tideover.filesystem.device import Request
 from tideover.filesystem.file_data import Extent, FileData
+from tideover.filesystem.mailbox_requests import MailboxRequests, is_mailbox_offset
 from tideover.filesystem.peers import remote, repeatable
 from tideover.filesystem.records import MAX_FILE_BYTES, STRIPE_BYTES, is_private, raise_errno
 from tideover.mpi.data_plane.ranges import (
@@ -58,7 +59,8 @@ class Part(msgspec.Struct, array_like=True):
 
 
 def is_list_offset(offset: int) -> bool:
-    return 0 <= offset - LIST_OFFSET < MAX_FILE_BYTES
+    """Return whether `RangeRequests` serves a read or a write at `offset`."""
+    return 0 <= offset - LIST_OFFSET < MAX_FILE_BYTES or is_mailbox_offset(offset)
 
 
 def is_list_ioctl(command: int) -> bool:
@@ -76,6 +78,7 @@ class RangeRequests:
         self._context, self._data = context, data
         self._call, self._group = context.peers.call, context.placement.group
         self._read_lists: dict[int, tuple[int, list[Part]]] = {}  # An inode, by thread.
+        self._mailboxes = MailboxRequests(context, data)
         self._cursor, self._ranges = Cursor.create(), RangeList.create()
         self._check_list = get_function(range_kernels.check_list, RANGES)
         self._take_part = get_function(range_kernels.take_part, RANGES)
@@ -93,6 +96,9 @@ class RangeRequests:
             self._read_lists[request.pid] = request.inode, self._split_list(ranges)
 
     async def read(self, request: Request, offset: int, size: int) -> bytes:
+        if is_mailbox_offset(offset):
+            self._check_uncached(request.inode)
+            return await self._mailboxes.read(request.inode, offset, size, request.pid)
         inode, parts = self._read_lists.get(request.pid, (0, []))
         if inode != request.inode:
             raise_errno(errno.ENODATA)
@@ -108,8 +114,16 @@ class RangeRequests:
 
     async def write(self, request: Request) -> int:
         """Return the end of the last range."""
-        inode, message = request.inode, request.data
+        inode, offset = request.inode, fuse.TRANSFER_IN.unpack_from(request.body)[1]
         self._check_uncached(inode)
+        if is_mailbox_offset(offset):
+            end = await self._mailboxes.write(inode, offset, request.data, request.pid)
+        else:
+            end = await self._write_message(inode, request.data)
+        self._check_uncached(inode)  # If a process has mapped the file meanwhile, the rank repeats.
+        return end
+
+    async def _write_message(self, inode: int, message: bytes) -> int:
         data_offset = 8 + int.from_bytes(message[:8], "little")
         parts, data = self._split_list(message[8:data_offset]), message[data_offset:]
         if len(data) != sum(part.byte_count for part in parts):
@@ -117,7 +131,6 @@ class RangeRequests:
         home = self._context.placement.get_home(inode)
         relay = home if parts[-1].end <= STRIPE_BYTES else self._group
         await self._call(relay, self.write_list, inode, parts, data, self._group)
-        self._check_uncached(inode)  # If a process has mapped the file meanwhile, the rank repeats.
         return parts[-1].end
 
     def _check_uncached(self, inode: int) -> None:

@@ -33,6 +33,7 @@ class Copy:
     end: int
     data: bytes = b""
     is_loaded: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
+    drop_callbacks: dict[int, Callable[[], None]] = dataclasses.field(default_factory=dict)
 
 
 @dataclasses.dataclass(slots=True)
@@ -119,6 +120,8 @@ class ReadLeases:
         if copy in self._copy_sizes:
             self._cached_bytes -= self._copy_sizes.pop(copy)
             self._readers[copy.inode].copies.remove(copy)
+            while copy.drop_callbacks:
+                copy.drop_callbacks.popitem()[1]()
 
     # On the home.
 

@@ -13,12 +13,15 @@ from tideover.filesystem.settings import FileServerSettings
 
 
 def run_file_server(
-    settings: FileServerSettings, fuse_descriptors: FuseDescriptors, agent_descriptor: int
+    settings: FileServerSettings,
+    fuse_descriptors: FuseDescriptors,
+    agent_descriptor: int,
+    mailbox_descriptor: int,
 ) -> NoReturn:
     """Serve the mount until the agent closes its channel, and then end the process."""
 
     async def serve() -> None:
-        file_system = FileSystem(settings, fuse_descriptors)
+        file_system = FileSystem(settings, fuse_descriptors, mailbox_descriptor)
         link = AgentLink(settings, agent_descriptor, file_system)
         file_system.connect_storage(link)
         await link.run()

@@ -44,6 +44,7 @@ class Lease:
     data: bytearray = dataclasses.field(default_factory=bytearray)
     time_ns: int = 0
     is_returned: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
+    collect_writes: Callable[[], None] | None = None  # Takes the lease back from a rank.
 
     def add_writes(self, ranges: "array.array[int]", data: bytearray, time_ns: int) -> None:
         assert self.owner is not None and not self.is_ended, self.inode
@@ -80,9 +81,17 @@ class WriteLeases:
     def find_lease(self, inode: int, offset: int, size: int) -> Lease | None:
         for lease in self._leases.get(inode, {}).values():
             is_active = lease.owner is not None and not lease.is_ended
-            if is_active and lease.pattern.contains_range(offset, size):
+            if (
+                is_active
+                and not lease.collect_writes
+                and lease.pattern.contains_range(offset, size)
+            ):
                 return lease
         return None
+
+    def find_thread_lease(self, tid: int) -> Lease | None:
+        lease = self._writers[tid].lease if tid in self._writers else None
+        return lease if lease and lease.owner is not None and not lease.is_ended else None
 
     def has_leases(self, inode: int) -> bool:
         return inode in self._leases
@@ -147,6 +156,8 @@ class WriteLeases:
         writer.last_skip_count = 0 if is_useful else min(2 * writer.skip_count + 1, _MAX_SKIP_COUNT)
 
     def _end_lease(self, lease: Lease) -> None:
+        if lease.collect_writes:
+            lease.collect_writes()
         if not lease.is_ended:
             lease.is_ended = True
             request = self._context.device.gate.count_request(self._return_lease(lease))

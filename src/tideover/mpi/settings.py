@@ -16,6 +16,7 @@ class MpiSettings(Struct, frozen=True):
         limit_offset: The byte offset of the limit. A rank waits while its step is not below it.
         step_offsets: The byte offset of each local rank's step.
         socket_path: Where the service listens. The ranks must see it under the same path.
+        mailbox_descriptor: The memory file of `data_plane/mailboxes.py`. The caller keeps it.
     """
 
     rank_count: int
@@ -27,6 +28,7 @@ class MpiSettings(Struct, frozen=True):
     step_offsets: tuple[int, ...]
     socket_path: str
     reduction_order: ReductionOrder = "mpich"
+    mailbox_descriptor: int | None = None
 
 
 class MpiStatus(Struct, frozen=True):

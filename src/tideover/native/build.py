@@ -38,7 +38,11 @@ class Library(NamedTuple):
 DATA_PLANE = Library(
     "data_plane", ("transport/messages.py", "transport/engine/*.py", "mpi/data_plane/*.py")
 )
-_LIST_PATTERNS = ("transport/engine/packing.py", "mpi/data_plane/ranges.py")
+_LIST_PATTERNS = (
+    "transport/engine/packing.py",
+    "mpi/data_plane/ranges.py",
+    "mpi/data_plane/mailboxes.py",
+)
 RANGES = Library(
     "ranges", (*_LIST_PATTERNS, "filesystem/range_kernels.py", "filesystem/records.py")
 )

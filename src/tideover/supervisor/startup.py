@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from tideover.errors import ConfigurationError, CorruptDataError
 from tideover.filesystem.server import run_file_server
 from tideover.image import read_clocks
+from tideover.mpi.data_plane.mailboxes import MAILBOX_BYTES, MAX_MAILBOX_COUNT
 from tideover.mpi.hosting.arena import Arena
 from tideover.mpi.service import create_arenas
 from tideover.mpi.settings import MpiSettings
@@ -25,6 +26,7 @@ from tideover.supervisor.streams import LinePosition
 from tideover.supervisor.supervisor import Supervisor, decoder
 from tideover.support.address_space import get_first_runtime_descriptor
 from tideover.support.channel import receive_message, send_message
+from tideover.support.libc import create_memory_file
 from tideover.tracing.virtual_cpu import VirtualCpu
 
 
@@ -33,10 +35,15 @@ def run_group(channel: socket.socket, retainers: RetainerAccess) -> NoReturn:
     start, (words_descriptor, server_descriptor) = _receive(channel)
     assert isinstance(start, messages.Start)
     request = None
+    mailbox_descriptor = create_memory_file("mailboxes")
+    mailbox_count = min(len(start.settings.commands), MAX_MAILBOX_COUNT)
+    os.ftruncate(mailbox_descriptor, mailbox_count * MAILBOX_BYTES)
     try:
-        sandbox = _enter_sandbox(channel, retainers, start, words_descriptor, server_descriptor)
+        sandbox = _enter_sandbox(
+            channel, retainers, start, words_descriptor, server_descriptor, mailbox_descriptor
+        )
         sandbox.prepare_restore()
-        mpi_settings = _create_mpi_settings(start.settings, words_descriptor)
+        mpi_settings = _create_mpi_settings(start.settings, words_descriptor, mailbox_descriptor)
         arenas = create_arenas(mpi_settings)
         request, descriptors = _receive(channel)
         restore = request if isinstance(request, messages.Restore) else None
@@ -73,6 +80,7 @@ def _enter_sandbox(
     start: messages.Start,
     words_descriptor: int,
     server_descriptor: int,
+    mailbox_descriptor: int,
 ) -> Sandbox:
     settings = start.settings
     files = replace(settings.files, read_only_directories=list_read_only_directories())
@@ -92,14 +100,18 @@ def _enter_sandbox(
     )
     return enter_sandbox(
         sandbox_settings,
-        lambda fuse_descriptors: run_file_server(files, fuse_descriptors, server_descriptor),
-        kept_descriptors=(channel.fileno(), words_descriptor),
-        server_descriptors=(server_descriptor,),
+        lambda fuse_descriptors: run_file_server(
+            files, fuse_descriptors, server_descriptor, mailbox_descriptor
+        ),
+        kept_descriptors=(channel.fileno(), words_descriptor, mailbox_descriptor),
+        server_descriptors=(server_descriptor, mailbox_descriptor),
         retainers=retainers,
     )
 
 
-def _create_mpi_settings(settings: messages.GroupSettings, words_descriptor: int) -> MpiSettings:
+def _create_mpi_settings(
+    settings: messages.GroupSettings, words_descriptor: int, mailbox_descriptor: int
+) -> MpiSettings:
     return MpiSettings(
         rank_count=settings.rank_count,
         first_rank=settings.first_rank,
@@ -110,6 +122,7 @@ def _create_mpi_settings(settings: messages.GroupSettings, words_descriptor: int
         step_offsets=settings.step_offsets,
         reduction_order=settings.reduction_order,
         socket_path=f"{RUNTIME_DIRECTORY}/mpi.socket",
+        mailbox_descriptor=mailbox_descriptor,
     )
 
 

@@ -110,6 +110,31 @@ def run_round(file, is_write):
     assert file.Get_view()[0] == displacement
 
 
+def run_row_round(file):
+    """Each rank makes a call for each row of its tile, as HDF5 does. Then the tiles move on."""
+    global file_size
+    size, row_count = int(generator.choice([4, 100, 3000])), int(generator.integers(1, 400))
+    start = int(generator.choice([0, 16 * MIB - 20_000]) + generator.integers(1000))
+    stride = size * (world.size + int(generator.integers(2)))
+    grid = model[start : start + row_count * stride].reshape(row_count, stride)
+    file.Set_view(0, MPI.BYTE, MPI.BYTE)
+    for shift, is_write in enumerate(generator.integers(2, size=6)):
+        column, status = (world.rank + shift) % world.size * size, MPI.Status()
+        if is_write:
+            width = size * world.size
+            grid[:, :width] = generator.integers(1, 256, (row_count, width), np.uint8)
+            file_size = max(file_size, start + (row_count - 1) * stride + width)
+        for index, row in enumerate(grid[:, column : column + size]):
+            offset = start + index * stride + column
+            if is_write:
+                file.Write_at(offset, row)
+                continue
+            file.Read_at(offset, data := np.zeros_like(row), status)
+            assert status.Get_count(MPI.BYTE) == min(max(file_size - offset, 0), size)
+            assert np.array_equal(data, row)
+        world.Barrier()
+
+
 def is_last_round(index):
     if sys.argv[2].isdigit():
         return index == int(sys.argv[2])
@@ -121,6 +146,8 @@ def is_last_round(index):
 file = MPI.File.Open(world, "views", MPI.MODE_CREATE | MPI.MODE_RDWR)
 for index in itertools.count(1):
     run_round(file, generator.integers(2) == 0)
+    if generator.integers(2):
+        run_row_round(file)
     if is_last_round(index):
         break
 file.Close()

@@ -30,8 +30,8 @@ from tideover.filesystem.records import SystemCallError
 from tideover.filesystem.tables import TableSet
 
 MAX_DIRTY_BYTES = 16 << 20
-# The limit for `update`. The ranks that share a block reach it at different times, and each one
-# that finds it sealed has it read, hashed and stored again.
+# The limit while the oldest dirty block has filled gaps. The ranks that share a block reach it at
+# different times, and each one that finds it sealed has it read, hashed and stored again.
 MAX_INCOMPLETE_BYTES = 128 << 20
 MAX_CACHED_BLOCK_COUNT = 32
 # With less for each rank, concurrent writers' blocks are sealed before they are full.
@@ -40,6 +40,7 @@ DIRTY_BYTES_PER_RANK = 3 * BLOCK_BYTES // 2
 MAX_DIRTY_BLOCK_COUNT = 4096
 # A block with more extents is read and written whole at its next change.
 MAX_EXTENT_COUNT = 256
+_MIN_DENSE_COUNT = 16  # So many writes within a quarter of a block share one extent.
 # New blocks of at most this size share a chunk. Appends do not: the reader of one growing file
 # would have to fetch the appends to all others.
 MAX_PACKED_BYTES = 64 << 10
@@ -51,7 +52,8 @@ ReadInput = Callable[[bytes, int, int], Awaitable[bytes]]
 class _DirtyBlock:
     extents: Block
     allocated_bytes: int = 0
-    updated_bytes: int = 0
+    written_bytes: int = 0
+    has_filled_gaps: bool = False
 
 
 class ContentStore:
@@ -131,8 +133,9 @@ class ContentStore:
         """Wait while the store is too far behind, then write all of `data`."""
         rest = memoryview(data)
         for index, start, end in split_range(offset, len(rest)):
-            await self._prepare_write(inode, index, self._max_dirty_bytes)
+            await self._prepare_write(inode, index)
             self._write_block((inode, index), start, rest[: end - start])
+            self._dirty_blocks[inode, index].written_bytes += end - start
             rest = rest[end - start :]
 
     async def update(
@@ -144,7 +147,7 @@ class ContentStore:
         read of the range and its change.
         """
         ((index, start, end),) = split_range(offset, size)
-        await self._prepare_write(inode, index, self._max_incomplete_bytes)
+        await self._prepare_write(inode, index)
         while True:
             block, base = self._get_block((inode, index)), self._bases.get(inode)
             first, last = find_overlap(block, start, start + 1)
@@ -159,21 +162,23 @@ class ContentStore:
             if self._get_block((inode, index)) is block and self._bases.get(inode) is base:
                 self._write_block((inode, index), missing_start, memoryview(data))
         dirty = self._dirty_blocks[inode, index]
-        dirty.updated_bytes += change_bytes(buffer, extent.offset + start - extent.start)
+        dirty.has_filled_gaps = True
+        dirty.written_bytes += change_bytes(buffer, extent.offset + start - extent.start)
         dirty.extents = (*block,)  # Other calls compare the block's identity.
-        is_due = dirty.updated_bytes >= BLOCK_BYTES and self._dirty_bytes >= self._max_dirty_bytes
-        if is_due and self._pool.has_room():
-            self._dirty_blocks.move_to_end((inode, index), last=False)
-            self._seal_oldest_blocks()
 
-    async def _prepare_write(self, inode: int, index: int, max_dirty_bytes: int) -> None:
+    def _get_dirty_limit(self) -> int:
+        oldest = next(iter(self._dirty_blocks.values()), None)
+        is_incomplete = oldest and oldest.has_filled_gaps and oldest.written_bytes < BLOCK_BYTES
+        return self._max_incomplete_bytes if is_incomplete else self._max_dirty_bytes
+
+    async def _prepare_write(self, inode: int, index: int) -> None:
         if inode in self._unread_bases:
             # The read stores a small input with the job, so its publication needs no host.
             if (base := self._bases.get(inode)) and 0 < base.size <= SPAN_BYTES:
                 await self._read_base(base, 0, 1)
             self._unread_bases.discard(inode)
-        while self._dirty_bytes >= max_dirty_bytes:
-            await self._make_room(max_dirty_bytes)
+        while self._dirty_bytes >= self._get_dirty_limit():
+            await self._make_room()
         if len(self._dirty_blocks) > MAX_DIRTY_BLOCK_COUNT and self._pool.has_room():
             self._seal_oldest_blocks()
         while len(block := self._get_block((inode, index))) > MAX_EXTENT_COUNT:
@@ -192,11 +197,16 @@ class ContentStore:
         view, position = memoryview(data), 0
         # The file's offsets that the last dirty buffer holds, and the offset of its first byte.
         buffer, buffer_start, buffer_end, origin = bytearray(), 0, 0, 0
-        for offset, size in zip(ranges[::2], ranges[1::2], strict=True):
+        offsets, dirty = ranges[::2], _DirtyBlock(())
+        for number, (offset, size) in enumerate(zip(offsets, ranges[1::2], strict=True)):
             if buffer_start <= offset <= buffer_end - size:
                 buffer[offset - origin : offset - origin + size] = view[position : position + size]
                 position += size
+                dirty.written_bytes += size
                 continue
+            later = number + _MIN_DENSE_COUNT
+            if later < len(offsets) and 0 < offsets[later] - offset < BLOCK_BYTES // 4:
+                self._fill_gaps(inode, offset, ranges[-2] + ranges[-1])
             for index, start, end in split_range(offset, size):
                 key, block_offset = (inode, index), index * BLOCK_BYTES
                 if len(block := self._get_block(key)) > MAX_EXTENT_COUNT and (
@@ -204,14 +214,27 @@ class ContentStore:
                 ):
                     self._write_block(key, 0, memoryview(whole))
                 extent = self._write_block(key, start, view[position : position + end - start])
-                position += end - start
+                position, dirty = position + end - start, self._dirty_blocks[key]
+                dirty.written_bytes += end - start
             assert isinstance(extent.source, bytearray)
             buffer, buffer_start = extent.source, block_offset + extent.start
             buffer_end, origin = block_offset + extent.end, buffer_start - extent.offset
 
+    def _fill_gaps(self, inode: int, offset: int, end_offset: int) -> None:
+        """Put a range, as far as it is in one block, into one dirty buffer, unless that waits."""
+        index, start = divmod(offset, BLOCK_BYTES)
+        end, block = min(end_offset - offset + start, BLOCK_BYTES), self._get_block((inode, index))
+        first, last = find_overlap(block, start, start + 1)
+        if first < last and isinstance(block[first].source, bytearray):
+            start = block[first].end
+        has_room = self._dirty_bytes < self._max_incomplete_bytes and start < end
+        if has_room and (data := self.read_local(inode, index * BLOCK_BYTES + start, end - start)):
+            self._write_block((inode, index), start, memoryview(data))
+            self._dirty_blocks[inode, index].has_filled_gaps = True
+
     def get_shared_capacity(self) -> int:
         """Return the bytes that writes to different files take without a wait for the store."""
-        return self._max_dirty_bytes - self._dirty_bytes
+        return self._get_dirty_limit() - self._dirty_bytes
 
     async def truncate(self, inode: int, size: int) -> None:
         """Make all bytes from `size` on a hole."""
@@ -243,11 +266,11 @@ class ContentStore:
             self._seal_oldest_blocks()
         return self._tables.save()
 
-    async def _make_room(self, max_dirty_bytes: int) -> None:
+    async def _make_room(self) -> None:
         """Seal up to half of the dirty bytes, since each upload interrupts the deferred writes."""
         await self._pool.wait_for_room()
         self._seal_oldest_blocks()
-        while self._dirty_bytes > max_dirty_bytes // 2 and self._pool.has_room():
+        while self._dirty_bytes > self._get_dirty_limit() // 2 and self._pool.has_room():
             self._seal_oldest_blocks()
 
     async def _read_absent(self, base: InputBase | None, index: int, extent: Extent) -> bytes:

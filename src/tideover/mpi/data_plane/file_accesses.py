@@ -10,6 +10,8 @@ from resource import RLIM_INFINITY, RLIMIT_FSIZE
 from tideover.mpi.data_plane.client import Call
 from tideover.mpi.data_plane.file_state import (
     LIST_STAGE,
+    MAILBOX_PROBE_STAGE,
+    MAILBOX_STAGE,
     PROBE_STAGE,
     RANGE_STAGE,
     SIEVE_STAGE,
@@ -21,6 +23,15 @@ from tideover.mpi.data_plane.file_state import (
     Transfer,
     begin_operation,
 )
+from tideover.mpi.data_plane.mailboxes import (
+    INDEX_SHIFT,
+    MAX_ACCESS_BYTES,
+    Mailbox,
+    get_request_offset,
+    try_read,
+    try_write,
+)
+from tideover.mpi.data_plane.progress import get_thread_id
 from tideover.mpi.data_plane.ranges import (
     CURSOR_SIZE,
     IOCTL_SIZE_SHIFT,
@@ -46,6 +57,9 @@ _MAX_WRITE_BYTES = _MAX_REQUEST_BYTES - _MAX_WRITE_LIST_SIZE - 8
 _MAX_SPAN_BYTES = 8 << 20  # Concurrent ranks then find each other's blocks in the server's memory.
 _MIN_RANGE_COUNT, _MAX_RANGE_BYTES = 3, 256 << 10  # Of a batch.
 _MAX_SIEVED_STRIDE = 16 << 10
+# A request for the mailbox takes about as long as four of the system calls that it can save.
+_DEBT_SCALE, _MAX_REGULARITY = 64, 8
+_REQUEST_COST, _MAX_DEBT = 4 * _DEBT_SCALE, 32 * _DEBT_SCALE
 
 
 @native
@@ -75,8 +89,57 @@ def begin_system_call(call: Call, file: File) -> bool:
             return True
         access.single_byte_count = access.batch_byte_count
     data = access.data + access.result
-    _begin_transfer(call, file, data, cursor.offset, cursor.size, RANGE_STAGE)
+    if not _begin_mailbox_request(call, file):
+        _begin_transfer(call, file, data, cursor.offset, cursor.size, RANGE_STAGE)
     return True
+
+
+@native
+def try_mailbox(file: File, offset: int, data: int, size: int, is_write: bool) -> bool:
+    """Return whether the mailbox has served a transfer of one range."""
+    if not file.mailbox or size > MAX_ACCESS_BYTES:
+        return False
+    is_regular = size == file.last_size and offset > file.last_offset
+    file.regularity = min(max(file.regularity + (1 if is_regular else -2), 0), _MAX_REGULARITY)
+    file.last_offset, file.last_size = offset, size
+    if is_write:
+        is_served = try_write(file.mailbox, file.token, offset, data, size)
+    else:
+        is_served = try_read(file.mailbox, file.token, offset, data, size)
+    file.debt = max(file.debt - (_DEBT_SCALE if is_served else 1), 0)
+    return is_served
+
+
+@native
+def _begin_mailbox_request(call: Call, file: File) -> bool:
+    """Useless requests become one in about `_REQUEST_COST` calls."""
+    transfer = Transfer(call.scratch)
+    access, cursor = transfer.access, transfer.access.cursor
+    if access.avoids_mailbox or not file.mailbox or cursor.size > MAX_ACCESS_BYTES:
+        return False
+    if file.regularity < _MAX_REGULARITY // 2 or file.debt > _MAX_DEBT:
+        return False
+    if not 0 <= cursor.offset < (1 << INDEX_SHIFT) - MAX_ACCESS_BYTES:
+        return False
+    if transfer.is_write and _has_size_limit():
+        return False
+    if not file.is_probed:
+        begin_operation(call, SYSTEM_CONTROL, file.descriptor, 0, MAILBOX_PROBE_STAGE)
+        call.callback_arguments.fifth = LIST_IOCTL
+        return True
+    file.debt += _REQUEST_COST
+    file.mailbox.request = get_thread_id() << 32 | file.token
+    offset = get_request_offset(file.mailbox_index, cursor.offset)
+    _begin_transfer(call, file, access.data + access.result, offset, cursor.size, MAILBOX_STAGE)
+    return True
+
+
+@native
+def _has_size_limit() -> bool:
+    """The offsets of the server's requests would exceed one."""
+    limits = Int64Array(allocate_on_stack(16))
+    libc.getrlimit(RLIMIT_FSIZE, limits)
+    return limits[0] != RLIM_INFINITY
 
 
 @native
@@ -85,6 +148,14 @@ def finish_system_call(call: Call, file: File) -> bool:
     transfer = Transfer(call.scratch)
     access, result, stage = transfer.access, transfer.values.first, transfer.stage
     batch, expected_count = access.batch, access.batch_byte_count
+    if stage == MAILBOX_PROBE_STAGE:
+        file.is_probed, file.mailbox = True, file.mailbox if result >= 0 else Mailbox(0)
+        return begin_system_call(call, file)
+    # A restore may have given the descriptor a page cache, which ends before a request's offset.
+    is_unserved = stage in (MAILBOX_STAGE, LIST_STAGE) and not result and not transfer.is_write
+    if is_unserved or (stage == MAILBOX_STAGE and result < 0):
+        access.avoids_mailbox, access.single_byte_count = True, 1
+        return begin_system_call(call, file)
     if stage == PROBE_STAGE and result >= 0:
         access.accepts_lists = True
         _begin_list_transfer(call, file)
@@ -96,8 +167,9 @@ def finish_system_call(call: Call, file: File) -> bool:
     if result < 0:
         access.result = result
         return False
-    if stage == RANGE_STAGE:
+    if stage in (RANGE_STAGE, MAILBOX_STAGE):
         expected_count = access.cursor.size
+        result = expected_count if stage == MAILBOX_STAGE and transfer.is_write else result
         access.single_byte_count -= result
     elif stage == SIEVE_STAGE:
         offset, data = access.cursor.offset, access.data + access.result
@@ -134,14 +206,13 @@ def _allocate_buffer(access: Access, size: int) -> int:
 @native
 def _begin_batch(call: Call, file: File) -> None:
     """The ioctl of a read has its list. That of a write only asks whether the server takes one."""
-    transfer, limits = Transfer(call.scratch), Int64Array(allocate_on_stack(16))
+    transfer = Transfer(call.scratch)
     access = transfer.access
     if transfer.is_write and access.accepts_lists:
         _begin_list_transfer(call, file)
         return
     command = LIST_IOCTL | (0 if transfer.is_write else access.batch.size) << IOCTL_SIZE_SHIFT
-    libc.getrlimit(RLIMIT_FSIZE, limits)
-    if transfer.is_write and limits[0] != RLIM_INFINITY:  # `LIST_OFFSET` would exceed it.
+    if transfer.is_write and _has_size_limit():
         access.refuses_lists = True
         begin_system_call(call, file)
         return

@@ -20,7 +20,7 @@ from tideover.mpi.data_plane.client import (
     Call,
     Status,
 )
-from tideover.mpi.data_plane.file_accesses import finish_system_call
+from tideover.mpi.data_plane.file_accesses import finish_system_call, try_mailbox
 from tideover.mpi.data_plane.file_aggregation import (
     begin_transfer,
     continue_transfer,
@@ -184,7 +184,15 @@ def _start_transfer(plane: Plane, call: Call, route: Route, file: File) -> bool:
             transfer.data = transfer.packed = libc.allocate(byte_count)
             if is_write:
                 copy_items(datatype, address, transfer.packed, byte_count, True)
-    if begin_transfer(plane, call, file, byte_count):
+    # A shadow must make the same calls as its original.
+    is_single = transfer.ranges.range_count == 1 and not plane.engine.log and not plane.replay
+    transfer.access.avoids_mailbox = transfer.is_collective or not is_single
+    offset = transfer.ranges.end - byte_count
+    if not transfer.access.avoids_mailbox and try_mailbox(
+        file, offset, transfer.data, byte_count, is_write
+    ):
+        transfer.result = byte_count
+    elif begin_transfer(plane, call, file, byte_count):
         return True
     _finish_transfer(plane, call, route, file)
     return False

@@ -8,6 +8,7 @@ import zlib
 
 from tideover.mpi.data_plane.client import FILE_STAGE, Call, Words
 from tideover.mpi.data_plane.constants import IN_PLACE
+from tideover.mpi.data_plane.mailboxes import Mailbox
 from tideover.mpi.data_plane.ranges import Cursor, RangeList
 from tideover.mpi.data_plane.state import Datatype, Plane
 from tideover.native import libc
@@ -23,6 +24,7 @@ READS, WRITES, IS_COLLECTIVE, HAS_OFFSET, SETS_VIEW, SEEKS = 1, 2, 4, 8, 16, 32
 SYNCS, GETS_SIZE, RUNS_STEPS = 64, 128, 256
 # The values of `Transfer.stage`, which name the callback that has run last. They are stored.
 RANGE_STAGE, PROBE_STAGE, LIST_STAGE, SIEVE_STAGE = range(4)
+MAILBOX_PROBE_STAGE, MAILBOX_STAGE = range(-2, 0)
 SPAN_STAGE, COUNT_STAGE, MEMORY_STAGE, RANGES_STAGE, DATA_STAGE, ROUND_STAGE = range(4, 10)
 ERROR_STAGE, RESET_STAGE, END_STAGE, CALL_STAGE, STEP_STAGE = range(10, 15)
 
@@ -34,6 +36,9 @@ class File(Structure):
         needs_handler: Only a handler may start a call.
         pointer_address: That of the shared pointer, or 0 if another rank has it.
         aggregators: The ranks that access the file in an aggregated transfer.
+        mailbox: The rank's, in which `token` names the file, or 0 if the file cannot use it.
+        regularity: Rises with each access that follows one of `last_size` at `last_offset`.
+        debt: The cost of the requests for the mailbox, less its gain.
     """
 
     descriptor: int
@@ -49,6 +54,14 @@ class File(Structure):
     filetype: Datatype
     aggregator_count: int
     aggregators: Int32Array
+    mailbox: Mailbox
+    mailbox_index: int
+    token: int
+    is_probed: bool
+    last_offset: int
+    last_size: int
+    regularity: int
+    debt: int
 
 
 class Access(Structure):
@@ -70,6 +83,7 @@ class Access(Structure):
     single_byte_count: int
     accepts_lists: bool
     refuses_lists: bool
+    avoids_mailbox: bool
 
 
 class Round(Structure):

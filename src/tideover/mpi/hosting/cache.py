@@ -75,7 +75,8 @@ class Cache:
         self._memos = Memos(plane)
         self.files = HostedFiles(
             control_plane,
-            settings.group_size,
+            settings,
+            plane.engine.rank,
             lambda type_map: self.add_retired_datatype(control_plane.describe_type_map(type_map)),
         )
 

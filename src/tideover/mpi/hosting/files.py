@@ -1,17 +1,21 @@
 """The engine's copies of the open files, whose pointers and views it changes without a handler."""
 
+import itertools
 from array import array
 from collections.abc import Callable, Sequence
 
 from tideover.mpi.calls import ControlPlane, FileState
 from tideover.mpi.data_plane.file_state import File
+from tideover.mpi.data_plane.mailboxes import MAILBOX_BYTES, MAX_MAILBOX_COUNT, Mailbox
 from tideover.mpi.data_plane.state import Datatype
-from tideover.mpi.hosting.arena import store_bytes
+from tideover.mpi.hosting.arena import MAILBOXES_ADDRESS, store_bytes
+from tideover.mpi.settings import MpiSettings
 from tideover.native import heap
 from tideover.native.structures import Int32Array, get_size
 
 # One aggregator of a node exchanges data while the other waits for the node's file server.
 _AGGREGATORS_PER_GROUP = 2
+_tokens = itertools.count(1)  # Unlike a descriptor, a token is not reused while the mailboxes last.
 
 
 class HostedFiles:
@@ -22,10 +26,15 @@ class HostedFiles:
     """
 
     def __init__(
-        self, control_plane: ControlPlane, group_size: int, add_type: Callable[[object], Datatype]
+        self,
+        control_plane: ControlPlane,
+        settings: MpiSettings,
+        rank: int,
+        add_type: Callable[[object], Datatype],
     ) -> None:
         """`add_type` returns a retired datatype for a type map."""
-        self._control_plane, self._group_size, self._add_type = control_plane, group_size, add_type
+        self._control_plane, self._settings, self._add_type = control_plane, settings, add_type
+        self._local_index = rank - settings.first_rank
         self.type_maps: dict[Datatype, object] = {}
         self.files: dict[int, File] = {}
 
@@ -33,13 +42,17 @@ class HostedFiles:
         """Return 0 unless the engine may serve the file."""
         if (description := self._control_plane.describe_file(handle)) is None:
             return 0
-        ranks = array("i", _list_aggregators(description.members, self._group_size))
+        ranks = array("i", _list_aggregators(description.members, self._settings.group_size))
         self.files[handle] = file = File(store_bytes(bytes(get_size(File)) + ranks.tobytes()))
         file.aggregator_count, file.aggregators = len(ranks), Int32Array(file + get_size(File))
         file.descriptor, file.communicator = description.descriptor, description.communicator
         file.rank_count = len(description.members)
         file.can_read, file.can_write = description.can_read, description.can_write
         file.pointer_address = description.pointer_address
+        index = self._local_index
+        if self._settings.mailbox_descriptor is not None and index < MAX_MAILBOX_COUNT:
+            file.mailbox = Mailbox(MAILBOXES_ADDRESS + index * MAILBOX_BYTES)
+            file.mailbox_index, file.token = index, next(_tokens)
         self.load_state(handle)
         return file
 

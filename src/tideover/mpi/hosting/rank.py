@@ -11,7 +11,7 @@ from tideover.errors import ProgramError
 from tideover.mpi import calls
 from tideover.mpi.data_plane import client, constants
 from tideover.mpi.hosting import messages
-from tideover.mpi.hosting.arena import CHANNELS_ADDRESS, WORDS_ADDRESS, Arena
+from tideover.mpi.hosting.arena import CHANNELS_ADDRESS, MAILBOXES_ADDRESS, WORDS_ADDRESS, Arena
 from tideover.mpi.hosting.backlogs import Backlogs, has_only_flow_messages
 from tideover.mpi.hosting.payloads import PayloadReader, PayloadWriter
 from tideover.mpi.hosting.process import Process
@@ -100,6 +100,8 @@ class Rank:
             CHANNELS_ADDRESS: channels.file_descriptors[0],
             WORDS_ADDRESS: settings.words_descriptor,
         }
+        if settings.mailbox_descriptor is not None:
+            files[MAILBOXES_ADDRESS] = settings.mailbox_descriptor
         for address, descriptor in files.items():
             size = os.fstat(descriptor).st_size
             process.queue_notice(constants.MAPPING_NOTICE, address, size, descriptor)
