@@ -278,9 +278,11 @@ class Cache:
                 heap.free(value)
 
     def invalidate_all(self) -> None:
-        self._memos.invalidate_all()
+        """For MPI_Finalize. Freeing a full pool's memos and datatypes would take 0.1 s."""
+        self._memos.abandon_all()
         for handle in {*self._keys_by_handle, *self._live_communicators}:
             self.invalidate(handle)
+        self._retired = [item for item in self._retired if not isinstance(item, Datatype)]
 
     def free_unused(self) -> None:
         if not self._invalidated_handles and not self._retired:

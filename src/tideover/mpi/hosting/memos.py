@@ -2,13 +2,15 @@
 
 import ctypes
 import struct
-from collections.abc import Hashable, Iterable, Sequence
+from collections.abc import Hashable, Sequence
 
 from tideover.mpi.calls import Cached, Input
+from tideover.mpi.data_plane.constants import MEMO_BUCKET_COUNT
 from tideover.mpi.data_plane.memos import MEMO_SIZE
 from tideover.mpi.data_plane.state import KeyPart, Memo, ObjectState, Plane, Route
 from tideover.mpi.hosting.arena import create_structure, store_bytes
 from tideover.native import heap
+from tideover.native.functions import clear_bytes
 
 MAX_TOTAL_SIZE = 2 << 20
 _MAX_MEMO_SIZE = MAX_TOTAL_SIZE // 16
@@ -62,14 +64,13 @@ class Memos:
             self._dependents.setdefault(dependency, set()).add(memo)
 
     def invalidate(self, dependency: Hashable) -> None:
-        self._remove_memos(self._dependents.get(dependency, ()))
-
-    def invalidate_all(self) -> None:
-        self._remove_memos(self._entries)
-
-    def _remove_memos(self, memos: Iterable[int]) -> None:
-        for memo in list(memos):
+        for memo in list(self._dependents.get(dependency, ())):
             self._remove_memo(memo)
+
+    def abandon_all(self) -> None:
+        """Invalidate every memo, and leave its memory allocated."""
+        clear_bytes(self._plane.memo_buckets, 8 * MEMO_BUCKET_COUNT)
+        self._entries, self._dependents, self._total_size = {}, {}, 0
 
     def _remove_memo(self, address: int) -> None:
         memo, buckets = Memo(address), self._plane.memo_buckets
