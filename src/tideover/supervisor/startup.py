@@ -36,8 +36,6 @@ def run_group(channel: socket.socket, retainers: RetainerAccess) -> NoReturn:
     assert isinstance(start, messages.Start)
     request = None
     mailbox_descriptor = create_memory_file("mailboxes")
-    mailbox_count = min(len(start.settings.commands), MAX_MAILBOX_COUNT)
-    os.ftruncate(mailbox_descriptor, mailbox_count * MAILBOX_BYTES)
     try:
         sandbox = _enter_sandbox(
             channel, retainers, start, words_descriptor, server_descriptor, mailbox_descriptor
@@ -83,6 +81,7 @@ def _enter_sandbox(
     mailbox_descriptor: int,
 ) -> Sandbox:
     settings = start.settings
+    os.ftruncate(mailbox_descriptor, min(len(settings.commands), MAX_MAILBOX_COUNT) * MAILBOX_BYTES)
     files = replace(settings.files, read_only_directories=list_read_only_directories())
     os.makedirs(settings.mount_directory, exist_ok=True)
     sandbox_settings = SandboxSettings(
