@@ -23,11 +23,15 @@ class Retention:
     _flush_id: str | None = None
 
     def list_ids(self) -> tuple[str, ...]:
-        """Return the checkpoints whose bundles stay in the caches."""
+        """Return the checkpoints whose bundles stay in the caches.
+
+        A lost chunk can revoke many commits at once, which would leave no room for new ones.
+        """
         log, checkpoints = self._log, self._checkpoints
+        unusable_ids = self._inventory.unusable_ids
         subjects = (
             *log.list_cached_commits(),
-            *log.tail.revoked,
+            *(item for item in log.tail.revoked if item.checkpoint_id not in unusable_ids),
             checkpoints.attempt,
             checkpoints.hold,
             checkpoints.switch,
