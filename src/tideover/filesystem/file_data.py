@@ -211,7 +211,7 @@ class FileData:
         return None if needs_lease or self._caches.delays_write(inode) else record.size
 
     def _apply_writes(
-        self, inode: int, ranges: "array.array[int]", data: bytearray, time_ns: int
+        self, inode: int, ranges: "array.array[int]", data: memoryview, time_ns: int
     ) -> None:
         self._assign_stripe(inode, ranges[0] // STRIPE_BYTES, self._group)
         self._context.contents.write_ranges(inode, ranges, data)

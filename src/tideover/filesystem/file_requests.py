@@ -172,7 +172,7 @@ class FileRequests:
         if (found := self.data.find_writable_range(inode, offset, size)) is None:
             return None
 
-        def apply_writes(ranges: "array.array[int]", data: bytearray, time_ns: int) -> None:
+        def apply_writes(ranges: "array.array[int]", data: memoryview, time_ns: int) -> None:
             found.apply_writes(ranges, data, time_ns)
             self._record_size(inode, find_end(ranges))
 

@@ -19,6 +19,8 @@ MIN_COPY_BYTES = 64 << 10
 MAX_CACHE_BYTES = 32 << 20
 _GROWTH_FACTOR = 4
 _MAX_SKIP_COUNT = 256
+# After that many reads without a hit, only one small read in each period asks for a copy.
+_MAX_MISS_COUNT, _PROBE_PERIOD = 128, 8
 
 # Gets a range around the read. Returns whether it has a lease, and its bytes, or else the read's.
 RequestCopy = Callable[[int, int], Awaitable[tuple[bool, bytes]]]
@@ -43,6 +45,7 @@ class _Reader:
     copies: list[Copy] = dataclasses.field(default_factory=list)
     skip_count: int = 0
     last_skip_count: int = 0
+    miss_count: int = 0  # The reads since the last one that has found a copy.
 
 
 class ReadLeases:
@@ -60,6 +63,7 @@ class ReadLeases:
         """The result may still be loading."""
         for copy in reversed(self._readers[inode].copies) if inode in self._readers else ():
             if copy.start <= offset <= copy.end - size:
+                self._readers[inode].miss_count = 0
                 return copy
         return None
 
@@ -70,9 +74,11 @@ class ReadLeases:
         if copy := self.find_copy(inode, offset, size):
             await copy.is_loaded.wait()
             if copy in self._copy_sizes and offset + size <= copy.end:
-                return copy.data[offset - copy.start :][:size]
+                return copy.data[offset - copy.start : offset - copy.start + size]
         reader = self._readers.setdefault(inode, _Reader())
-        if copy or reader.skip_count:
+        reader.miss_count += 1
+        is_scattered = reader.miss_count > _MAX_MISS_COUNT and size < MIN_COPY_BYTES
+        if copy or reader.skip_count or (is_scattered and reader.miss_count % _PROBE_PERIOD):
             reader.skip_count = max(0, reader.skip_count - 1)
             return None
         copy = self._add_copy(inode, reader, offset, size)

@@ -27,11 +27,14 @@ MAX_SLOT_COUNT = 512
 READAHEAD_BYTES = 256 << 10
 _MAX_SKIPPED_BYTES = 16 << 10  # Between two reads that start a readahead.
 _READ, _WRITE = int(fuse.Opcode.READ), int(fuse.Opcode.WRITE)
+_MIN_UNJOINED_BYTES = 128 << 10  # The copy of a larger write takes longer than its own application.
+# The memory has the buckets, the slots, the log, and the joined data of one slot.
 _BUCKET_BYTES = 8 * kernel.BUCKET_COUNT
-_SLOTS_BYTES = MAX_SLOT_COUNT * (kernel.SLOT_BYTES + kernel.FILE_BYTES)
+_LOG_OFFSET = _BUCKET_BYTES + MAX_SLOT_COUNT * (kernel.SLOT_BYTES + kernel.FILE_BYTES)
+_JOINED_OFFSET = _LOG_OFFSET + LOG_BYTES + kernel.REQUEST_BYTES
 
-# Gets alternating offsets and sizes, their data, and the time of the last write.
-ApplyWrites = Callable[["array.array[int]", bytearray, int], None]
+# Gets alternating offsets and sizes, their data, which it must copy, and the last one's time.
+ApplyWrites = Callable[["array.array[int]", memoryview, int], None]
 
 
 class WritableRange(NamedTuple):
@@ -77,8 +80,7 @@ class SmallTransfers:
         self._add_slot = get_function(kernel.add_slot, FILE_TRANSFERS)
         self._set_range = get_function(kernel.set_range, FILE_TRANSFERS)
         self._collect_writes = get_function(kernel.collect_writes, FILE_TRANSFERS)
-        self._log_offset = _BUCKET_BYTES + _SLOTS_BYTES
-        byte_count = self._log_offset + LOG_BYTES + kernel.REQUEST_BYTES
+        byte_count = _JOINED_OFFSET + LOG_BYTES + kernel.REQUEST_BYTES
         self._memory = memoryview(mmap.mmap(-1, byte_count, flags=mmap.MAP_PRIVATE))
         self._address = _get_address(self._memory)
         self._table = kernel.Table.create()
@@ -87,7 +89,7 @@ class SmallTransfers:
         self._waiter.bound_tids = Int64Array(self._bound_tids.buffer_info()[0])
         self._waiter.own_mask = _get_address(self._mask)
         self._table.buckets = Int64Array(self._address)
-        self._table.log_limit = self._address + self._log_offset + LOG_BYTES
+        self._table.log_limit = self._address + _LOG_OFFSET + LOG_BYTES
         self._ranges = array.array("q", bytes(16 * kernel.MAX_WRITE_COUNT))
         self._write_slots: dict[tuple[int, RowPattern], tuple[kernel.Slot, ApplyWrites]] = {}
         self._read_slots: dict[int, tuple[kernel.Slot, ReadableRange]] = {}  # By handle.
@@ -129,18 +131,27 @@ class SmallTransfers:
             return
         write_slots, self._write_slots = self._write_slots, {}
         for slot, apply_writes in write_slots.values():
-            if data := bytearray(slot.byte_count):
-                count = self._collect_writes(
-                    slot, self._ranges.buffer_info()[0], _get_address(data)
-                )
+            if slot.byte_count >= slot.write_count * _MIN_UNJOINED_BYTES:
+                self._apply_each_write(slot, apply_writes)
+            else:
+                data = self._memory[_JOINED_OFFSET:][: slot.byte_count]
+                ranges_address = self._ranges.buffer_info()[0]
+                count = self._collect_writes(slot, ranges_address, _get_address(data))
                 apply_writes(self._ranges[:count], data, slot.time_ns)
         self._read_slots.clear()
         self._clear_table()
 
+    def _apply_each_write(self, slot: kernel.Slot, apply_writes: ApplyWrites) -> None:
+        write = slot.first_write
+        while write:
+            data = self._memory[write + kernel.TRANSFER_BYTES - self._address :][: write.size]
+            apply_writes(array.array("q", (write.offset, write.size)), data, slot.time_ns)
+            write = kernel.Transfer(write.unique)
+
     def _clear_table(self) -> None:
         self._memory[:_BUCKET_BYTES] = bytes(_BUCKET_BYTES)
         self._table.free_address = self._address + _BUCKET_BYTES
-        self._table.request = kernel.Transfer(self._address + self._log_offset)
+        self._table.request = kernel.Transfer(self._address + _LOG_OFFSET)
 
     def _serve_with_new_slot(self, request: memoryview) -> bool:
         opcode, _, inode, _ = fuse.IN_HEADER.unpack_from(request)

@@ -108,8 +108,8 @@ class Table(Structure):
     is_stale: int
 
 
-_TRANSFER_BYTES, SLOT_BYTES, FILE_BYTES = get_size(Transfer), get_size(Slot), get_size(File)
-assert fuse.IN_HEADER.size + fuse.TRANSFER_IN.size == _TRANSFER_BYTES
+TRANSFER_BYTES, SLOT_BYTES, FILE_BYTES = get_size(Transfer), get_size(Slot), get_size(File)
+assert fuse.IN_HEADER.size + fuse.TRANSFER_IN.size == TRANSFER_BYTES
 
 
 @callback
@@ -209,7 +209,7 @@ def _serve_write(table: Table, file: File, request: Transfer) -> int:
         file.size = max(file.size, offset + size)
         file.dirty_start = min(file.dirty_start, offset)
         file.dirty_end = max(file.dirty_end, offset + size)
-    table.request = Transfer(request + _TRANSFER_BYTES + (size + 7 & ~7))
+    table.request = Transfer(request + TRANSFER_BYTES + (size + 7 & ~7))
     return 1
 
 
@@ -278,7 +278,7 @@ def collect_writes(slot: Slot, ranges: Int64Array, data: int) -> int:
             index += 2
             ranges[index], ranges[index + 1] = request.offset, 0
         ranges[index + 1] += request.size
-        copy_bytes(data, request + _TRANSFER_BYTES, request.size)
+        copy_bytes(data, request + TRANSFER_BYTES, request.size)
         data += request.size
         request = Transfer(request.unique)
     return index + 2

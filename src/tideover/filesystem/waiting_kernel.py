@@ -13,7 +13,10 @@ from tideover.support.call_numbers import Call
 
 MASK_BYTES = 1024
 MAX_CPU_COUNT = 8 * MASK_BYTES
-_SPIN_NS, _MIN_SHORT_WAIT_COUNT = 200_000, 3
+# A wait is short if it ends within a spin, and its event was not ready at once.
+_READY_NS, _SPIN_NS = 3_000, 200_000
+# A vain spin may delay a rank, which that many short waits must have made up for.
+_MIN_SHORT_WAIT_COUNT = 12
 # After a spin has delayed another thread, none starts for this multiple of that delay.
 _BACKOFF_FACTOR, _MAX_BACKOFF_NS = 20, 10**9
 _DELAYED_CALL_NS = 30_000  # A call that follows a spin this soon has probably waited for its end.
@@ -68,7 +71,10 @@ def wait_for_events(waiter: Waiter, timeout_ms: int) -> int:
     end_ns = libc.get_nanoseconds()
     if end_ns - spin_end_ns < _DELAYED_CALL_NS:
         waiter.spin_start_ns = max(waiter.spin_start_ns, end_ns + _BACKOFF_FACTOR * _SPIN_NS)
-    waiter.short_wait_count = waiter.short_wait_count + 1 if end_ns - start_ns < _SPIN_NS else 0
+    if end_ns - start_ns >= _SPIN_NS:
+        waiter.short_wait_count = max(0, waiter.short_wait_count - _MIN_SHORT_WAIT_COUNT)
+    elif end_ns - start_ns > _READY_NS:
+        waiter.short_wait_count = min(waiter.short_wait_count + 1, 3 * _MIN_SHORT_WAIT_COUNT)
     if end_ns - start_ns > _MAX_STREAK_GAP_NS:
         record_call(waiter, 0)
     elif waiter.epoll_result:

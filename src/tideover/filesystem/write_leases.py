@@ -46,7 +46,9 @@ class Lease:
     is_returned: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
     collect_writes: Callable[[], None] | None = None  # Takes the lease back from a rank.
 
-    def add_writes(self, ranges: "array.array[int]", data: bytearray, time_ns: int) -> None:
+    def add_writes(
+        self, ranges: "array.array[int]", data: bytearray | memoryview, time_ns: int
+    ) -> None:
         assert self.owner is not None and not self.is_ended, self.inode
         self.ranges += ranges
         self.data += data

@@ -192,7 +192,9 @@ class ContentStore:
             return False
         return len(self._get_block((inode, offset // BLOCK_BYTES))) <= MAX_EXTENT_COUNT
 
-    def write_ranges(self, inode: int, ranges: "array.array[int]", data: bytearray) -> None:
+    def write_ranges(
+        self, inode: int, ranges: "array.array[int]", data: bytearray | memoryview
+    ) -> None:
         """Write at alternating offsets and sizes, without a wait. The caller bounds the bytes."""
         view, position = memoryview(data), 0
         # The file's offsets that the last dirty buffer holds, and the offset of its first byte.
@@ -316,7 +318,10 @@ class ContentStore:
             and (end <= previous.end or previous.offset + previous.size == len(buffer))
         ):
             previous_bytes, offset = len(buffer), previous.offset + start - previous.start
-            buffer[offset : offset + len(data)] = data
+            # An assignment to a slice of the buffer itself would copy `data` twice.
+            if inner_bytes := min(len(data), previous_bytes - offset):
+                memoryview(buffer)[offset : offset + inner_bytes] = data[:inner_bytes]
+            buffer += data[inner_bytes:]
             extent = Extent(previous.start, max(end, previous.end), buffer, previous.offset)
             new_bytes = len(buffer) - previous_bytes
         else:
