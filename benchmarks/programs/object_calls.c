@@ -79,6 +79,7 @@ int main(int argc, char **argv) {
     for (size_t kind = 0; kind < sizeof sequences / sizeof *sequences; kind++) {
         int index = 0, count = 8;
         double seconds = 0;
+        while (index < count) sequences[kind].run(index++); /* The first calls miss the caches. */
         while (seconds < atof(argv[1])) {
             MPI_Barrier(MPI_COMM_WORLD);
             seconds = MPI_Wtime(), count *= 2;
