@@ -100,10 +100,8 @@ class Replication:
         """Upload the bundles of the flush."""
         if self._log.get_pinned_id() is not None:
             is_lazy = self._are_links_needed()
-            cached_ids = [commit.checkpoint_id for commit in self._log.list_cached_commits()]
             for key, digest in self._flush.remaining.items():
-                is_retired = key[0] not in cached_ids
-                self._transfers.protect(key, digest, is_lazy=is_lazy, is_background=is_retired)
+                self._transfers.protect(key, digest, is_lazy=is_lazy, is_background=True)
         self._transfers.upload_in_background(list(self._flush.remaining.items()))
 
     def _spread_newest_commit(self) -> None:
