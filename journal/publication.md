@@ -34,7 +34,30 @@ The nodes mostly waited, so the design was the limit.
 
 ## Figures
 
-The command is `python -m benchmarks.publication`.
+Measured with `python -m benchmarks.publication`, alternately and with every file checked. Nodes, store and proxy shared 3 cores of a machine with a load of 54 to 129.
+The seconds are from the capture of the output until it is complete, so they include the pending chunks and compete with the final flush. Not yet run on separate machines.
+
+| Files; nodes; store | `bba3f8ca` | Now | Cause of the gain |
+|---|---|---|---|
+| 3,072 of 160 B; 4; file server | 22.1, 20.3, 19.0 | 1.9, 1.5, 1.3 | Batches and one plan: 18,800 requests became 260. Before the binding, 8 nodes took 2.5 s. |
+| The same on MinIO, once | 26.6 | 14.4 | 31,100 requests became 9,600 |
+| One of 600 MB; 2; file server, 100 ms | 28.1, 26.3, 26.0 | 8.4, 7.4, 6.0 | Parts, and the copy in the server |
+| One of 600 MB; 4; MinIO, 100 ms | 26.8, 26.3, 24.1 | 13.0, 10.7, 8.7 | Parts, and 64 reads in flight |
+| 1 GB, 20 of 10 MB and 5,000 of 16 kB; 3; directory | 6.7, 5.4, 4.8 | 3.2, 4.2, 2.9 | Batches and equal shares |
+| 100,000 of 160 B; 2; directory, once, before the binding | Not run | 31.5 | |
+
+The following are single runs. The binding alone took 30,000 files in a directory from 17.9 to 7.9 s.
+
+| One node's parts of 800 MB, MB/s | Publication | 32 concurrent writes of 4 MiB |
+|---|---|---|
+| Directory | 772 | 956 |
+| File server, 100 ms | 464 | 294 |
+| MinIO, 100 ms | 135 | 233 |
+
+| `benchmarks.store_requests`: CPU ms, and requests a second | Before | With the binding | And a cached signing key |
+|---|---|---|---|
+| A small write | 2.40, 510 | 0.94, 914 | 0.76, 1,204 |
+| A small read | 0.91, 1,233 | 0.37, 2,558 | 0.25, 3,739 |
 
 ## What still stands in the way
 
