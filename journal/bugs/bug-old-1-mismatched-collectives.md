@@ -12,7 +12,7 @@
 ## Other erroneous calls
 
 - **Symptom:** Ten tests of [MPICH's suite](../mpich-test-suite.md) got no error for aliased buffers, a message that ends inside a number, `Compare_and_swap` of a float, `Win_free` in an open epoch, or an access after a lock had ended a fence's epoch.
-- **Fix:** The engine reports them with MPICH's classes (`mpi/data_plane/usage_checks.py`). Programs that make these mistakes can work under Open MPI, under MPICH with `MPIR_CVAR_COLL_ALIAS_CHECK=0`, and in jobs of earlier releases, so those get no new error,
-  except that Open MPI's get the one for a partial number. A variable that only this release's launch sets tells the jobs apart, since it is part of the image.
+- **Fix:** The engine reports them with MPICH's classes (`mpi/data_plane/usage_checks.py`). Programs that make these mistakes can work under Open MPI, under MPICH with `MPIR_CVAR_COLL_ALIAS_CHECK=0`, and in jobs of earlier releases, so those get no new error.
+  A variable that only this release's launch sets tells the jobs apart, since it is part of the image.
 - **Cost:** A few comparisons in a collective and a receive. The variables are read only once a mistake is found, and at the first lock after a fence.
 - **Test:** `tests/mpi/test_usage_checks.py`

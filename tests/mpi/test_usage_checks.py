@@ -71,6 +71,9 @@ def test_error_classes_equal_mpichs(library, statements, tmp_path):
     [
         *((f"{ALIAS_VARIABLE}={value}", "0 ") for value in ("0", "no", "FALSE", "off")),
         (f"{ALIAS_VARIABLE}=on", "1 "),
+        *((f"{prefix}_COLL_ALIAS_CHECK=0", "0 ") for prefix in ("MPICH", "MPIR_PARAM")),
+        *((f"{prefix}_ERROR_CHECKING=0", "0 ") for prefix in ("MPIR_CVAR", "MPICH", "MPIR_PARAM")),
+        *((f"I_MPI_COMPATIBILITY={version}", "0 ") for version in (3, 4)),
         (f"--unset={CHECKS_VARIABLE}", "0 "),  # As in the image of an earlier release.
     ],
 )
@@ -83,3 +86,11 @@ def test_variables_permit_an_alias(library, setting, expected, tmp_path):
 @use_libraries(OPEN_MPI_5)
 def test_program_of_open_mpi_may_have_an_alias(library, tmp_path):
     assert run_ranks([build_checks(library, tmp_path, ALIASED_SUM)], 1) == ["0 "]
+
+
+@use_libraries(OPEN_MPI_5)
+def test_program_of_open_mpi_may_receive_a_part_of_a_number(library, tmp_path):
+    statements = """if (rank) MPI_Send("1234567", 7, MPI_BYTE, 0, 0, world);
+        else CHECK(MPI_Recv(data, 1, strided, 1, 0, world, MPI_STATUS_IGNORE));
+        if (!rank) printf("%s %s", (char *)data, (char *)(data + 2))"""
+    assert run_ranks([build_checks(library, tmp_path, statements)], 2, 1)[0] == "0 1234 567"

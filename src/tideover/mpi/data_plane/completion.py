@@ -53,36 +53,38 @@ def _find_active_request(plane: Plane, handle: int) -> Request:
 
 
 @native
-def _check_truncation(plane: Plane, request: Request, error: int) -> None:
+def _check_truncation(plane: Plane, call: Call, request: Request, error: int) -> None:
     if not plane.error and is_truncated(request):
         set_error(plane, error, request.receive.header.size)
         plane.error_communicator = request.communicator.handle
     elif not plane.error and request.mode == RECEIVE_MODE and request.receive:
-        check_last_element(plane, request)
+        check_last_element(plane, call, request)
 
 
 @native
-def _check_list(plane: Plane, handles: Int32Array, count: int) -> None:
+def _check_list(plane: Plane, call: Call, handles: Int32Array, count: int) -> None:
     for index in range(count):
         request = _find_active_request(plane, handles[index])
         if request and is_complete(request):
-            _check_truncation(plane, request, STATUS_ERROR)
+            _check_truncation(plane, call, request, STATUS_ERROR)
 
 
 @native
-def finish_single_request(plane: Plane, request: Request, status: Status) -> None:
-    _check_truncation(plane, request, TRUNCATED_ERROR)
+def finish_single_request(plane: Plane, call: Call, request: Request, status: Status) -> None:
+    _check_truncation(plane, call, request, TRUNCATED_ERROR)
     finish_request(plane, request, status)
 
 
 @native
-def _finish_listed_request(plane: Plane, request: Request, handle: int, status: Status) -> None:
+def _finish_listed_request(
+    plane: Plane, call: Call, request: Request, handle: int, status: Status
+) -> None:
     """`handle` is the address of the program's variable."""
     if not request.is_persistent:
         Int32Array(handle)[0] = REQUEST_NULL
     if plane.error == STATUS_ERROR:
         set_status_error(status, ERR_TRUNCATE if is_truncated(request) else 0)
-    finish_single_request(plane, request, status)
+    finish_single_request(plane, call, request, status)
 
 
 @native
@@ -110,7 +112,7 @@ def try_wait(plane: Plane, call: Call, route: Route) -> bool:
     if request and not is_complete(request):
         return _set_flag(call, route, 1, False)
     if request:
-        _finish_listed_request(plane, request, arguments[0], Status(arguments[status_index]))
+        _finish_listed_request(plane, call, request, arguments[0], Status(arguments[status_index]))
     else:
         set_empty_status(Status(arguments[status_index]))
     return _set_flag(call, route, 1, True)
@@ -127,7 +129,7 @@ def try_get_status(plane: Plane, call: Call) -> bool:
     if not request:
         set_empty_status(status)
     elif is_complete(request):
-        _check_truncation(plane, request, TRUNCATED_ERROR)
+        _check_truncation(plane, call, request, TRUNCATED_ERROR)
         deliver_results(request, status)
     return True
 
@@ -162,14 +164,14 @@ def _try_wait_for_all(plane: Plane, call: Call, route: Route) -> bool:
         if request and not is_complete(request):
             return _set_flag(call, route, 2, False)
         call.completed_count += 1
-    _check_list(plane, handles, count)
+    _check_list(plane, call, handles, count)
     statuses = call.arguments[3 if route.is_immediate else 2]
     for index in range(count):
         request, status = _find_active_request(plane, handles[index]), _get_status(statuses, index)
         if request:
             if not route.is_immediate:  # As MPICH does, also without an error.
                 set_status_error(status, 0)
-            _finish_listed_request(plane, request, handles + 4 * index, status)
+            _finish_listed_request(plane, call, request, handles + 4 * index, status)
         else:
             set_empty_status(status)
     return _set_flag(call, route, 2, True)
@@ -187,7 +189,7 @@ def _try_wait_for_any(plane: Plane, call: Call, route: Route) -> bool:
             return True
         if request and is_complete(request):
             Int32Array(arguments[2])[0] = index
-            _finish_listed_request(plane, request, handles + 4 * index, status)
+            _finish_listed_request(plane, call, request, handles + 4 * index, status)
             return _set_flag(call, route, 3, True)
         has_active_request |= bool(request)
     if not has_active_request:
@@ -200,14 +202,14 @@ def _try_wait_for_some(plane: Plane, call: Call) -> bool:
     """(count, requests, completed count, indices, statuses)"""
     arguments, has_active_request, completed_count = call.arguments, False, 0
     handles = Int32Array(arguments[1])
-    _check_list(plane, handles, arguments[0])
+    _check_list(plane, call, handles, arguments[0])
     for index in range(arguments[0]):
         request = _find_active_request(plane, handles[index])
         has_active_request |= bool(request)
         if request and is_complete(request):
             Int32Array(arguments[3])[completed_count] = index
             status = _get_status(arguments[4], completed_count)
-            _finish_listed_request(plane, request, handles + 4 * index, status)
+            _finish_listed_request(plane, call, request, handles + 4 * index, status)
             completed_count += 1
     Int32Array(arguments[2])[0] = completed_count if has_active_request else UNDEFINED
     return completed_count > 0 or not has_active_request or plane.error != 0

@@ -137,7 +137,7 @@ def enter_engine(call: Call) -> int:
             action = _continue_shadowed_call(plane, call, route)
         else:
             action = _continue_call(plane, call, route)
-        if route.kind == constants.ACCESS_ROUTE:
+        if route.kind == constants.ACCESS_ROUTE or (plane.orphans and plane.has_only_orphan_sends):
             finish_orphans_lazily(plane)
         elif plane.orphans:  # The call may have completed an epoch, whose results are then due.
             finish_orphans(plane)
@@ -384,7 +384,7 @@ def _try_call(plane: Plane, call: Call, route: Route) -> bool:
         is_step = _is_step(plane, call, route, request)
         has_status = constants.RECEIVE_ROUTE <= kind <= constants.MATCHED_RECEIVE_ROUTE
         status = Status(call.arguments[call.argument_count - 1] if has_status else 0)
-        finish_single_request(plane, request, status)
+        finish_single_request(plane, call, request, status)
         if call.stage == FINAL_BARRIER_STAGE:
             poll_briefly(plane, True)  # The supervisor looks for unreceived messages.
             ask_supervisor(plane, constants.FINALIZED_REQUEST, 0)

@@ -254,11 +254,14 @@ def abandon_request(plane: Plane, request: Request) -> None:
         finish_request(plane, request, Status(0))
     else:
         request.is_orphan, request.next, plane.orphans = True, plane.orphans, request
+        if request.receive or request.collective or request.mode == GENERALIZED_REQUEST:
+            plane.has_only_orphan_sends = False
 
 
 @native
 def finish_orphans(plane: Plane) -> None:
     request, plane.orphans, count = plane.orphans, Request(0), 0
+    plane.has_only_orphan_sends = True
     while request:
         next_request = request.next
         abandon_request(plane, request)

@@ -293,6 +293,7 @@ class Plane(Structure):
         key_words: The key of the memo that the running call has missed, if `key_word_count` > 0.
         handled_call: A copy of the call of a `CALL_REQUEST` or an `ERROR_REQUEST`.
         orphans: Active requests that the program no longer has.
+        has_only_orphan_sends: No orphan has a result or a callback, so none has to end promptly.
         callback_count: The requests with `needs_callback`.
         due_callbacks: Those of generalized requests that the running call must run at its end.
         synchronous_count: Numbers the synchronous sends, and those that can be cancelled.
@@ -334,6 +335,7 @@ class Plane(Structure):
     request_count: int
     unused_request: Request
     orphans: Request
+    has_only_orphan_sends: bool
     deferred_scan_count: int
     callback_count: int
     due_callbacks: RequestCallbacks

@@ -237,12 +237,15 @@ def _find_announcement(announcement: Operation) -> Operation:
 def _scan_messages(plane: Plane, selects_lock: bool) -> Operation:
     """Execute all messages but the lock requests, or return the oldest that can be granted."""
     peer, oldest = plane.engine.first_peer, Operation(0)
+    plane.engine.has_no_window_message = True
     while peer:
         operation = peer.unexpected.first
         while operation:
             window, message = _find_window(plane, operation), Message(operation.address)
             next_operation = operation.next
-            is_incomplete = operation.header.context == WINDOW_CONTEXT and not operation.is_complete
+            is_access = operation.header.context == WINDOW_CONTEXT
+            plane.engine.has_no_window_message &= not is_access
+            is_incomplete = is_access and not operation.is_complete
             if is_incomplete or (window and _is_reply_delayed(plane, message)):
                 break
             if window and _is_executable(window, message):
@@ -261,10 +264,10 @@ def _scan_messages(plane: Plane, selects_lock: bool) -> Operation:
 def serve_windows(plane: Plane) -> bool:
     """Return whether any message was executed."""
     count = plane.engine.unexpected_count
-    if not plane.window_count or not count:
+    if not plane.window_count or not count or plane.engine.has_no_window_message:
         return False
     _scan_messages(plane, False)
-    while plane.engine.unexpected_count:
+    while plane.engine.unexpected_count and not plane.engine.has_no_window_message:
         operation = _scan_messages(plane, True)
         if not operation:
             break

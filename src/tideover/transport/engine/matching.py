@@ -176,6 +176,7 @@ def _match_message(engine: Engine, peer: Peer, header: Header, number: int) -> O
         receive.capacity = ANY_SIZE
         append_operation(peer.unexpected, receive)
         engine.unexpected_count += 1
+        engine.has_no_window_message &= header.context != WINDOW_CONTEXT
     return receive
 
 

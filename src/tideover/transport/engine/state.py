@@ -391,6 +391,7 @@ class Engine(Structure):
         tick_time: When a wait next counts a tick of their stalls.
         is_extending: Time alone may end such a stall, so the rank is not reported as blocked.
         needs_probe: The next tick sends probes in any case.
+        has_no_window_message: No unexpected message has `WINDOW_CONTEXT`. False if that is unknown.
         sender_count: The peers that have been sent a credit.
         has_backlog: A link has one.
         first_ring: With `second_ring`, the addresses of the rings to the group's first two ranks.
@@ -431,6 +432,7 @@ class Engine(Structure):
     is_extending: bool
     needs_probe: bool
     owes_retries: bool
+    has_no_window_message: bool
     sender_count: int
     initial_window: int
     ready: Collective
