@@ -80,5 +80,5 @@ LAMMPS met the target of 1.3 times plus 4 s, and the other three missed it by 0.
 - Each run of rows costs a lease, and so a round trip, during which the kernel's lock on the inode keeps the node's other writers out. A chunked variable with runs of 75 rows takes 4 times ROMIO's time. A lease of several runs would divide that.
 - An open and a close take about five calls to the supervisor, and a stop by the tracer, on each rank. HDF5 adds communicators and info objects. 80 small files take 40 to 70 ms each instead of 5.
 - An aggregated read copies each byte four times, and the server verifies it. It reaches a quarter of ROMIO's rate.
-- Nonblocking collective calls are not aggregated, and a write with gaps to `/tmp` or to a mapped file takes a call for each range.
+- Nonblocking collective calls are not aggregated, and a write with gaps to `/tmp`, or to a file of which the node has cached pages, takes a call for each range.
 - More than 16 ranks, and separate machines, were not measured. A round exchanges two words between all pairs of ranks.

@@ -222,12 +222,14 @@ def test_list_changes_an_input_and_its_size(job):
     original = bytes(range(256)) * 3000
     (job.directory / "frame").write_bytes(original)
     source = """
-        result = np.zeros_like(values)
+        initial_count, result = count_calls(), np.zeros_like(values)
         file.Read_at(0, result)
-        expected = np.fromfile("frame", np.float32)[3 * COUNT * comm.rank :: 3][:COUNT]
+        original = np.frombuffer(bytes(range(256)) * 3000, np.float32)
+        expected = original[3 * COUNT * comm.rank :: 3][:COUNT]
         assert result[: len(expected)].tobytes() == expected.tobytes()
         comm.Barrier()
         file.Write(values)
+        assert count_calls() - initial_count < 500
         comm.Barrier()
         print(os.stat("frame").st_size)
         file.Close()
