@@ -58,7 +58,7 @@ Three alternating runs at a load of 53 to 82, in seconds, on 2 nodes of 2 ranks.
 
 The steps of ROMS with 277 MB of output took 13.9 s under `mpiexec`, 19.3 s with bba3f8ca and 14.8 s now, in one run each at a load of 57. None of these resolves 2%.
 
-**Writes of 1 MiB are 10 to 35% slower than with bba3f8ca** in further series, and the cause is not isolated. The disk cache's checksums, which came in between, are a part of it.
+**Writes of 1 MiB are 10 to 35% slower than with bba3f8ca** in further series, and the cause is not isolated. The server's CPU time was equal in one profile (1.12 s against 1.14 for 768 MiB), and the uploads have changed in between too.
 Turning the spin off, applying each large write at once, and reserving the rest of its block changed nothing.
 
 ## Not built, or not kept
