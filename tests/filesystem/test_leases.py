@@ -18,6 +18,8 @@ WRITE_ROWS = """
         os.pwrite(files['f'], bytes([value + index & 255]) * size, offset + index * stride)
 """
 READ_ROWS = "[os.pread(files['f'], size, offset + index * stride) for index in range(count)]"
+APPEND_BYTE = "os.write(files['a'], b'x'); os.lseek(files['a'], 0, os.SEEK_CUR)"
+OPEN_FOR_APPENDS = "files['a'] = os.open('shared', os.O_WRONLY | os.O_APPEND)"
 
 
 class SharedFile:
@@ -118,6 +120,22 @@ def test_each_call_sees_the_leased_writes(job, observer):
     extend_file()
     assert rank.run("mmap.mmap(files['f'], 0, prot=mmap.PROT_READ)[:]") == file.expected
     file.check_all()
+
+
+@pytest.mark.parametrize("group", range(3))
+def test_new_descriptor_appends_after_leased_writes(job, group):
+    file = SharedFile(job)
+    file.write_rows(1, 0, 10, 30, 20)
+    job[group].run(OPEN_FOR_APPENDS)
+    assert job[group].run(APPEND_BYTE) == len(file.expected) + 1
+
+
+def test_link_does_not_shrink_the_size_for_an_append(job):
+    file = SharedFile(job)
+    job[1].run(OPEN_FOR_APPENDS)
+    file.write_rows(1, 0, 10, 30, 20)
+    job[1].run("os.link('shared', 'other')")
+    assert job[1].run(APPEND_BYTE) == len(file.expected) + 1
 
 
 def test_leased_write_keeps_its_time(job):

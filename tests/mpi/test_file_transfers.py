@@ -218,6 +218,19 @@ def test_write_that_cannot_be_a_list(job, preparation):
     assert run_job(job, 2, 1, source) == ["True"] * 2
 
 
+def test_offset_after_an_append_includes_lists_and_rows(job):
+    source = """
+        descriptor = os.open("frame", os.O_WRONLY | os.O_APPEND)
+        file.Write(values[:300])
+        print(os.write(descriptor, b"x") and os.lseek(descriptor, 0, os.SEEK_CUR))
+        for index in range(400, 500):
+            file.Write_at(index, values[:1])
+        print(os.write(descriptor, b"x") and os.lseek(descriptor, 0, os.SEEK_CUR))
+        file.Close()
+    """
+    assert run_job(job, 1, 1, source) == [str(12 * index + 5) for index in (299, 499)]
+
+
 def test_list_changes_an_input_and_its_size(job):
     original = bytes(range(256)) * 3000
     (job.directory / "frame").write_bytes(original)

@@ -96,6 +96,7 @@ class FileRequests:
     async def _open(self, inode: int, flags: int) -> bytes:
         known, access_mode = self.context.kernel[inode], flags & os.O_ACCMODE
         session, handle = self.caches.add_handle(inode), next(self._handles)
+        session.has_append_handle |= bool(flags & os.O_APPEND)
         if is_private(inode):
             session.is_writable |= access_mode == os.O_RDWR
             return fuse.OPEN_OUT.pack(handle | CACHED_HANDLE_BIT, fuse.FOPEN_KEEP_CACHE)

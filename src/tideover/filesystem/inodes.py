@@ -5,6 +5,7 @@ import errno
 import os
 import stat
 import time
+from collections.abc import Awaitable, Callable
 
 from tideover.filesystem.concurrency import KeyedMutexes
 from tideover.filesystem.context import HostStatus, ServerContext
@@ -16,7 +17,13 @@ from tideover.filesystem.tables import Table
 
 
 class Inodes:
-    """An *orphan* has no name. Its record stays until no kernel knows it."""
+    """An *orphan* has no name. Its record stays until no kernel knows it.
+
+    `recall_writes` adds an inode's leased writes to its record. It precedes each result with the
+    size, since the kernel derives the offset after an append from that.
+    """
+
+    recall_writes: Callable[[int], Awaitable[None]]
 
     def __init__(self, context: ServerContext) -> None:
         self._context = context
@@ -167,6 +174,7 @@ class Inodes:
     @remote
     async def add_holder(self, inode: int, group: int) -> Attributes | None:
         """Record that the kernel of `group` learns of `inode`. Return None for an orphan."""
+        await self.recall_writes(inode)
         record = self.records.get(inode)
         if record is None or not record.names:
             return None
@@ -177,6 +185,7 @@ class Inodes:
     @remote
     async def replace_name(self, inode: int, old: Name | None, new: Name | None) -> Attributes:
         """Remove the name `old`, add the name `new`, or both."""
+        await self.recall_writes(inode)
         if not self.get_record(inode).names:
             raise_errno(errno.ENOENT)
         record = self.change_record(inode)

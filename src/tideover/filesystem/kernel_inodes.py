@@ -23,6 +23,7 @@ class CacheSession(msgspec.Struct, array_like=True):
     has_read_pages: bool = False
     is_copy_only: bool = False  # No mapping has used the cache, at most a call like `sendfile`.
     has_mapping: bool = False  # The tracer has announced one.
+    has_append_handle: bool = False  # A handle has been opened with O_APPEND.
 
 
 @dataclasses.dataclass(slots=True)

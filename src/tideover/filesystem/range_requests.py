@@ -116,6 +116,8 @@ class RangeRequests:
         """Return the end of the last range."""
         inode, offset = request.inode, fuse.TRANSFER_IN.unpack_from(request.body)[1]
         self._check_uncached(inode)
+        if (session := self._context.kernel[inode].session) and session.has_append_handle:
+            raise_errno(errno.ENOTTY)  # The offset after an append follows from the kernel's size.
         if is_mailbox_offset(offset):
             end = await self._mailboxes.write(inode, offset, request.data, request.pid)
         else:

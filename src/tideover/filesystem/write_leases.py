@@ -76,6 +76,7 @@ class WriteLeases:
         ] = {}  # Likewise, with the holder.
         self._granted_bytes = 0
         self._granted_stripes: dict[int, set[int]] = {}
+        inodes.recall_writes = self.recall_range
         context.peers.register_service(self)
 
     # On the group of the program.
