@@ -32,11 +32,13 @@ def create_command(statements):
 
 
 def test_every_routine_has_a_route_or_a_handler():
+    """Two have both: their handler ends a call that an image of format 3 has begun."""
     for name in ROUTINES.keys() - LOCAL_NAMES:
         route = Route.create()
         fill_route(route, name)
         has_handler = name in HANDLERS or name.removesuffix("_c") in HANDLERS
-        assert has_handler != (route.kind >= FIRST_NATIVE_ROUTE), name
+        expected_count = 2 if name in ("Win_post", "Win_start") else 1
+        assert has_handler + (route.kind >= FIRST_NATIVE_ROUTE) == expected_count, name
 
 
 def test_service_imports_no_numpy():
