@@ -5,6 +5,7 @@ import pytest
 from tests.data_plane.harness import MpiJob
 from tests.data_plane.test_flow_control import get_plane
 from tests.known_issues.support import compile_source
+from tideover.transport.engine.flow_control import MAX_WINDOW
 
 # Rank 1 sends beyond its window, and then waits after each local call until "called" is removed.
 ABANDONED_SENDS = r"""
@@ -56,6 +57,39 @@ int main(void) {
     return MPI_Finalize();
 }
 """
+# Rank 1 fills its window with the given count of messages, which rank 0 receives only at the end.
+OVERTAKING_MESSAGES = r"""
+int main(int argc, char **argv) {
+    enum { SIZE = 1 << 16, EXCHANGE_COUNT = 500 };
+    static char buffer[SIZE];
+    MPI_Request requests[128];
+    int count = atoi(argv[1]), value;
+    initialize_mpi();
+    for (int index = 0; rank == 1 && index < count; index++)
+        MPI_Isend(buffer, SIZE, MPI_BYTE, 0, 0, WORLD, requests + index);
+    for (int index = 0; index < EXCHANGE_COUNT; index++) {
+        if (rank == 1) MPI_Send(buffer, SIZE / 2, MPI_BYTE, 0, 1, WORLD);
+        if (rank == 0 && index % 2) MPI_Probe(1, 1, WORLD, MPI_STATUS_IGNORE);
+        if (rank == 0) MPI_Recv(buffer, SIZE / 2, MPI_BYTE, 1, 1, WORLD, MPI_STATUS_IGNORE);
+        if (rank == 0) MPI_Send(&index, 1, MPI_INT, 1, 1, WORLD);
+        if (rank == 1) MPI_Recv(&value, 1, MPI_INT, 0, 1, WORLD, MPI_STATUS_IGNORE);
+    }
+    for (int index = 0; rank == 0 && index < count; index++)
+        MPI_Recv(buffer, SIZE, MPI_BYTE, 1, 0, WORLD, MPI_STATUS_IGNORE);
+    if (rank == 1) MPI_Waitall(count, requests, MPI_STATUSES_IGNORE);
+    return MPI_Finalize();
+}
+"""
+
+
+@pytest.mark.parametrize("group_size", [1, 2])
+@pytest.mark.parametrize("count", [127, 128])
+def test_matched_message_does_not_wait_behind_a_full_window(tmp_path, count, group_size):
+    """A clearance ends the sends. Without one, each needs a probe or an extension by time."""
+    with MpiJob([compile_source(tmp_path, OVERTAKING_MESSAGES), count], 2, group_size) as job:
+        job.finish()
+        cleared_size = get_plane(job, 1).engine.peers[0].flow.cleared_size
+    assert cleared_size > 2 * MAX_WINDOW
 
 
 def test_polls_for_accesses_do_not_scan_other_messages(tmp_path):

@@ -49,6 +49,7 @@ _REQUEST_FIELDS = (
 _COLLECTIVE_FIELDS = ("instruction_index", "size", "item_size", "segment_offset", "reduction")
 _HEADER_FIELDS = ("context", "tag", "size", "call", "call_size")
 _FLOW_FIELDS = tuple(get_fields(state.Flow))
+_TRAFFIC_FIELDS = "sent_size", "consumed_size", "arrived_size", "announced_size", "forwarded_serial"
 _INSTRUCTION_SIZE = get_size(state.Instruction)
 
 
@@ -211,7 +212,7 @@ class _Writer:
 
 
 def _has_traffic(flow: state.Flow) -> bool:
-    return any((flow.sent_size, flow.consumed_size, flow.announced_size, flow.forwarded_serial))
+    return any(getattr(flow, name) for name in _TRAFFIC_FIELDS)
 
 
 def _save_flow(flow: state.Flow) -> dict[str, int]:

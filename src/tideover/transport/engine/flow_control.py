@@ -9,6 +9,7 @@ its payload. The messages of this protocol have these words:
 | Credit       | `Flow.consumed_size`  | The window  | After a quarter of the window is matched  |
 | Announcement | The number            | The size    | Before an envelope                        |
 | Clearance    | The number            | 0           | When a receive has matched that envelope  |
+| Clearance    | 0                     | 0           | When a message overtakes a full window    |
 | Payload      | The number            | 0           | After a clearance, or once it fits        |
 
 `mpi.data_plane.stalls` extends a window that prevents progress.
@@ -34,7 +35,7 @@ from tideover.transport.engine.state import (
     Operation,
     Peer,
 )
-from tideover.transport.messages import CREDIT_CONTEXT, PAYLOAD_CONTEXT
+from tideover.transport.messages import CLEARANCE_CONTEXT, CREDIT_CONTEXT, PAYLOAD_CONTEXT
 
 # By default, MPICH and Open MPI complete no larger send before its receive.
 MAX_SMALL_SIZE = 1 << 16
@@ -52,7 +53,8 @@ def compute_window(sender_count: int) -> int:
 @native
 def get_small_limit(flow: Flow) -> int:
     """Return the `Flow.sent_size` up to which no send is held."""
-    return flow.credited_size + flow.window + flow.small_extension + flow.large_extension
+    limit = flow.credited_size + flow.window + flow.small_extension + flow.large_extension
+    return max(limit, flow.cleared_size)
 
 
 @native
@@ -79,6 +81,15 @@ def count_match(engine: Engine, peer: Peer, size: int) -> None:
     flow.consumed_size += MESSAGE_COST + size
     if flow.consumed_size - flow.reported_size >= flow.granted_window >> 2:
         queue_credit(engine, peer)
+
+
+@native
+def clear_held_sends(engine: Engine, peer: Peer) -> None:
+    """Call after a match of the peer's newest message, whose send older messages may hold."""
+    flow = peer.flow
+    if flow.arrived_size - flow.reported_size > flow.granted_window:
+        queue_credit(engine, peer)
+        queue_flow_message(engine, peer.rank, CLEARANCE_CONTEXT, 0, 0)
 
 
 @native
@@ -148,6 +159,9 @@ def handle_clearance(engine: Engine, peer: Peer, header: Header) -> None:
     send = find_numbered_operation(first, header.call) if is_pending else Operation(0)
     if send:
         _queue_payload(engine, peer, send)
+    elif not header.call:
+        peer.flow.cleared_size = peer.flow.sent_size
+        release_waiting_sends(engine, peer)
 
 
 @native

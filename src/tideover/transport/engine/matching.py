@@ -3,7 +3,10 @@
 from tideover.native.functions import allocate_on_stack, copy_bytes, native
 from tideover.native.heap import allocate
 from tideover.transport.engine.flow_control import (
+    MAX_SMALL_SIZE,
+    MESSAGE_COST,
     add_announcement,
+    clear_held_sends,
     count_match,
     find_numbered_operation,
     handle_clearance,
@@ -152,6 +155,7 @@ def _begin_flow_message(engine: Engine, link: Link, header: Header) -> None:
     elif header.context == PAYLOAD_CONTEXT:
         announcement = find_numbered_operation(peer.announcements.first, header.call)
         remove_operation(peer.announcements, announcement)
+        peer.flow.arrived_size += header.size
         announcement.partner.partner = Operation(0)
         _begin_payload(link, announcement.partner)
         release_operation(engine, announcement)
@@ -162,6 +166,9 @@ def _begin_flow_message(engine: Engine, link: Link, header: Header) -> None:
 @native
 def _match_message(engine: Engine, peer: Peer, header: Header, number: int) -> Operation:
     """Return the receive, or an unexpected message. `number` is that of an announcement, or 0."""
+    is_small_access = header.context == WINDOW_CONTEXT and header.size <= MAX_SMALL_SIZE
+    if header.context != ACKNOWLEDGEMENT_CONTEXT and not is_small_access:
+        peer.flow.arrived_size += MESSAGE_COST + (0 if number else header.size)
     receive = _find_receive(peer.posted, header)
     wildcard = _find_receive(engine.wildcard_receives, header)
     if wildcard and (not receive or wildcard.order < receive.order):
@@ -169,6 +176,8 @@ def _match_message(engine: Engine, peer: Peer, header: Header, number: int) -> O
     if receive:
         cancel_receive(engine, receive)
     if receive and _accept_message(engine, receive, peer, header, number):
+        if header.size <= MAX_SMALL_SIZE:
+            clear_held_sends(engine, peer)
         peer.receive_count += 1
         activate_peer(engine, peer)
     else:
@@ -277,6 +286,8 @@ def _consume_message(engine: Engine, message: Operation, receive: Operation) -> 
     number = announcement.position if announcement else 0
     if not _accept_message(engine, receive, peer, message.header, number):
         return
+    if not message.next and message.header.size <= MAX_SMALL_SIZE:
+        clear_held_sends(engine, peer)
     remove_operation(peer.unexpected, message)
     engine.unexpected_count -= 1
     receive.offset = message.offset

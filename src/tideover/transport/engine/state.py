@@ -152,6 +152,7 @@ class Flow(Structure):
     Attributes:
         sent_size: With `credited_size`, the cost of all messages to it and of those it has matched.
         window: Bounds their difference, with the extensions that stalls have caused.
+        cleared_size: No send up to this `sent_size` is held, whatever the window.
         deferred_count: Numbers the announcements to it.
         stall_count: The ticks for which this rank has awaited a credit from it.
         uncertain_count: `stall_count` when a probe last returned without proof of a cycle.
@@ -159,6 +160,7 @@ class Flow(Structure):
         is_suspected: One probe has returned, and another one must confirm the cycle.
         is_blocking: The present wait cannot end before a send to it does.
         consumed_size: With `reported_size`, its counterparts of `sent_size` and `credited_size`.
+        arrived_size: The cost of its messages that have arrived, matched or not.
         granted_window: Its `window`. That is the initial one unless it `has_credit`.
         announced_size: That of its next message, whose number is `announced_number`, or 0.
         forwarded_serial: That of the newest probe that it has started, from `probe_source`.
@@ -170,6 +172,7 @@ class Flow(Structure):
     window: int
     small_extension: int
     large_extension: int
+    cleared_size: int
     deferred_count: int
     stall_count: int
     uncertain_count: int
@@ -179,6 +182,7 @@ class Flow(Structure):
     has_credit: bool
     consumed_size: int
     reported_size: int
+    arrived_size: int
     granted_window: int
     announced_size: int
     announced_number: int
