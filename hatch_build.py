@@ -1,5 +1,6 @@
 """Compiles the engine and the MPI client into the wheel, so that a node compiles nothing."""
 
+import compileall
 import platform
 import sys
 from pathlib import Path
@@ -15,8 +16,12 @@ class LibraryBuildHook(BuildHookInterface):
         from tideover.mpi.interface.build import build_libraries as build_mpi_libraries
         from tideover.native.build import LIBRARIES, build_libraries, build_library
 
-        if version == "editable":  # A checkout compiles the client on first use.
+        if version == "editable":  # Otherwise the first job would wait for the compilers.
             build_libraries()
+            build_mpi_libraries()
+            build_forwarding_libraries()
+            # With PYTHONDONTWRITEBYTECODE, each process of each job would compile the package.
+            compileall.compile_dir(source_directory, quiet=1)
             return
         native_paths = map(build_library, LIBRARIES.values())
         build_data["pure_python"] = False

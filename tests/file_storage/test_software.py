@@ -6,6 +6,7 @@ import itertools
 import os
 import shutil
 import sys
+import threading
 
 import pytest
 
@@ -129,4 +130,33 @@ def test_walk_of_a_cold_disk_finds_the_same_files(machine, monkeypatch):
     (machine.prefix / "first/second").mkdir(parents=True)
     (machine.prefix / "first/second/added.py").touch()
     with pytest.raises(ConfigurationError, match=r"added\.py' was edited"):
+        machine.join()
+
+
+@pytest.mark.parametrize("sector_count", [0, 1 << 20])
+def test_small_files_are_hashed_by_threads_only_on_a_cold_disk(machine, monkeypatch, sector_count):
+    threads, compute_digest = set(), software._compute_digest
+
+    def record_thread(path):
+        threads.add(threading.current_thread())
+        return compute_digest(path)
+
+    for index in range(2 * software.BATCH_ITEM_COUNT):
+        (machine.prefix / f"header-{index}.h").write_text(str(index))
+    monkeypatch.setattr(software, "_compute_digest", record_thread)
+    monkeypatch.setattr(software, "_count_read_sectors", itertools.count(0, sector_count).__next__)
+    machine.join(is_new=True)
+    machine.join()
+    assert (threads == {threading.current_thread()}) == (sector_count == 0)
+    (machine.prefix / "header-0.h").write_text("1")
+    with pytest.raises(ConfigurationError, match=r"header-0\.h' was edited"):
+        machine.join()
+
+
+def test_large_file_is_compared_by_content(machine):
+    (path := machine.prefix / "large.so").write_bytes(bytes(2 << 20))
+    machine.join(is_new=True)
+    machine.join()
+    path.write_bytes(b"1" * (2 << 20))
+    with pytest.raises(ConfigurationError, match=r"large\.so' was edited"):
         machine.join()

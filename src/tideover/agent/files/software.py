@@ -11,9 +11,10 @@ import resource
 import sys
 import time
 import zlib
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 import xxhash
@@ -37,9 +38,9 @@ HASHED_LIMITS = (4 << 30, 50_000)
 # Every node hashes the newest of those, and the rest only if their mtimes differ.
 REHASHED_LIMITS = (128 << 20, 3000)
 # A new machine's disk is cold, so the check mostly waits for single reads.
-THREAD_COUNT, DIRECTORY_BATCH_COUNT = 8, 256
-_MIN_EARLY_BYTES = 1 << 20
-_MIN_COLD_SECTOR_COUNT = 4  # For each directory, whose own block has 8.
+THREAD_COUNT, BATCH_ITEM_COUNT = 8, 256
+_MIN_THREADED_BYTES = 1 << 20
+_MIN_COLD_SECTOR_COUNT = 4  # For each directory or file, whose first block has 8.
 # A node that hashes for the record looks this often whether a faster one has created it.
 RECORD_POLL_SECONDS = 1.5
 # These describe the machine, or are generated anew for each one.
@@ -50,6 +51,9 @@ _SKIPPED_PATHS = {
     str(Path(__file__).parents[2]),  # A later release resumes the job.
 }
 _SKIPPED_NAMES = {"__pycache__", "conda-meta", ".uuid", ".lock"}
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
 
 
 class LocalFile(msgspec.Struct, array_like=True, gc=False):
@@ -82,10 +86,15 @@ def check_software(store: Store, job_id: str, hidden_paths: Iterable[str], is_ne
         for path in digests.keys() - paths:
             digests.pop(path).cancel()
         for path in paths:
-            digests[path] = digests.get(path) or executor.submit(_compute_digest, path)
+            if files[path].size >= _MIN_THREADED_BYTES and path not in digests:
+                digests[path] = executor.submit(_compute_digest, path)
+        results = itertools.chain(
+            _map_reads(_compute_digest, [path for path in paths if path not in digests]),
+            ((path, future.result()) for path, future in digests.items()),
+        )
         poll_time = time.monotonic() + RECORD_POLL_SECONDS
-        for path in paths:
-            files[path].digest = digests[path].result()
+        for path, digest in results:
+            files[path].digest = digest
             if not is_new and time.monotonic() >= poll_time:
                 if record := read_record(store, key):
                     return msgspec.msgpack.decode(record, type=bytes)
@@ -97,7 +106,7 @@ def check_software(store: Store, job_id: str, hidden_paths: Iterable[str], is_ne
     try:
         for path, file in _list_local_files(installation, _SKIPPED_PATHS.union(hidden_paths)):
             files[path] = file
-            if _MIN_EARLY_BYTES <= file.size <= remaining_bytes:
+            if _MIN_THREADED_BYTES <= file.size <= remaining_bytes:
                 remaining_bytes -= file.size
                 digests[path] = executor.submit(_compute_digest, path)
         if is_new:
@@ -150,11 +159,12 @@ def _compare_files(
             return "has another modification time, and its content is not compared"
         return "was edited, added or removed on one of them"
 
-    paths = sorted({*first, *present})
+    paths = {*first, *present}
+    large_paths = [path for path, file in present.items() if file.size >= _MIN_THREADED_BYTES]
     with ThreadPoolExecutor(THREAD_COUNT) as executor:
-        shares = (paths[index::THREAD_COUNT] for index in range(THREAD_COUNT))
-        results = executor.map(lambda share: [item for item in share if not is_equal(item)], shares)
-        changed_paths = sorted(itertools.chain(*results))
+        large_results = zip(large_paths, executor.map(is_equal, large_paths), strict=True)
+        results = [*_map_reads(is_equal, sorted(paths.difference(large_paths))), *large_results]
+    changed_paths = sorted(path for path, is_unchanged in results if not is_unchanged)
     return [f"the file {os.fsdecode(path)!a} {describe_difference(path)}" for path in changed_paths]
 
 
@@ -182,17 +192,27 @@ def _list_local_files(
                         files.append((os.fsencode(entry.path), file))
         return subdirectories, files
 
-    is_cold = False  # With cached inodes, threads would mostly pass the GIL to each other.
-    with ThreadPoolExecutor(THREAD_COUNT) as executor:
-        while batch := directories[-DIRECTORY_BATCH_COUNT:]:
-            del directories[-len(batch) :]
-            sector_count = _count_read_sectors()
-            for subdirectories, files in (executor.map if is_cold else map)(scan_directory, batch):
-                directories += subdirectories
-                yield from files
-            is_cold = _count_read_sectors() - sector_count >= _MIN_COLD_SECTOR_COUNT * len(batch)
+    for _, (subdirectories, files) in _map_reads(scan_directory, directories):
+        directories += subdirectories
+        yield from files
     for path in installation.list_removed_files():
         yield os.fsencode(path), LocalFile(-1, 0)
+
+
+def _map_reads(
+    function: Callable[[Item], Result], pending: list[Item]
+) -> Iterator[tuple[Item, Result]]:
+    """Yield each item with its result until `pending`, which the caller may extend, is empty.
+
+    Threads run `function` only while it reads the disk. Otherwise they would mostly pass the GIL.
+    """
+    is_cold = False
+    with ThreadPoolExecutor(THREAD_COUNT) as executor:
+        while batch := pending[-BATCH_ITEM_COUNT:]:
+            del pending[-len(batch) :]
+            sector_count = _count_read_sectors()
+            yield from zip(batch, (executor.map if is_cold else map)(function, batch), strict=True)
+            is_cold = _count_read_sectors() - sector_count >= _MIN_COLD_SECTOR_COUNT * len(batch)
 
 
 def _count_read_sectors() -> int:

@@ -1,6 +1,6 @@
 """Compiles the client libraries with Zig's C compiler, which is a build dependency.
 
-A wheel holds the libraries, so a node needs no compiler. A checkout builds them on first use. The
+A wheel holds the libraries, so a node needs no compiler. A checkout rebuilds them if needed. The
 compiler's version and the target are fixed, so every build of one source gives the same bytes.
 """
 
