@@ -36,3 +36,14 @@ Not run: Fortran and C++, the generated `testlist.dtp` and `testlist.cvar`, test
 
 A separate program looped over constructors, `Comm_idup`, blocking and nonblocking collective I/O, fences and locks. It printed the hash of `mpiexec` after four takeovers and two kills, with both ABIs,
 and after a resume of a job that bba3f8ca had stopped.
+
+## With flow control and the pool
+
+The tests of MPICH 4.1.3 ran at 7ac03504 in `tests.data_plane.harness`, mostly in two groups, with a replaced group every 150 ms and a timeout of 20 s, on three loaded cores. 522 of the 545 that compiled printed `No Errors`.
+
+| Count | Reason | Tests |
+|---|---|---|
+| 10 | They timed out. Of the five that were rerun under bba3f8ca without cuts, three took over 30 s there too, one took 15 s, and `dup_leak_test` passes in both with fewer iterations. | Six with random datatypes of 262,144 items, `lots_of_types`, `atomic_rmw_gacc`, `large_acc_flush_local`, `dup_leak_test` |
+| 10 | The reasons of the second table. | `typename*`, `longdouble`, `cartsuball`, `version`, `session*`, `cmsplit_type`, `external32_derived_dtype` |
+| 1 | FIELD-5, as under bba3f8ca. | `recvnull` |
+| 2 | They use a copy of a freed datatype's handle, and rely on the next datatype getting that handle, as in MPICH and bba3f8ca. The pool reserves it for an equal datatype, so the call fails with `MPI_ERR_TYPE`. | `indexed_misc`, `indexed_misc_oldapi` |
