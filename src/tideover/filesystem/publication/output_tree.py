@@ -19,6 +19,7 @@ from tideover.filesystem.content.extents import (
     split_range,
 )
 from tideover.filesystem.content.piece import GroupManifest
+from tideover.filesystem.inputs.code_files import is_bytecode_path
 from tideover.filesystem.inputs.records import InputEntry
 from tideover.filesystem.inputs.registry import InputRegistry
 from tideover.filesystem.manifest import (
@@ -221,6 +222,13 @@ class OutputTree(FileContents):
         replaced_paths = list_replaced_inputs(map(TableSet, self._metadata))
         return replaced_paths | list_changed_private_inputs(map(TableSet, self._metadata))
 
+    @functools.cached_property
+    def _changed_directories(self) -> set[bytes]:
+        """The absolute paths of those that have a change other than bytecode, at any depth."""
+        paths = self._overridden_paths | {file.path for file in self._sources.values()}
+        changed_paths = (os.fsdecode(path) for path in paths if not is_bytecode_path(path))
+        return {b"/", *map(os.fsencode, get_parent_paths(changed_paths))}
+
     def _find_unchanged_input(self, path: bytes) -> InputEntry | None:
         """Return the record of `path`, unless the job has removed, replaced or written it."""
         ancestor, entry = path, self._inputs.find_status(path)
@@ -238,20 +246,23 @@ class OutputTree(FileContents):
     def assign_links(self) -> tuple[dict[str, SymbolicLink], list[bytes]]:
         """Return the links that `files` lacks, by path, and the absolute paths of omitted ones.
 
-        A link leads to a directory of `output/`, or else to an unchanged input on the host.
+        A link leads to a directory of `output/`, or else to an unchanged input on the host. A
+        directory in which the job has changed anything is no such input.
         """
         if not (self._links and self._store.has_links):
             return {}, list(self._links)
         names, arguments = self._sources.keys(), (self._settings, self._max_path_bytes)
         directories = get_parent_paths(names) | self.directories.keys()
+        roots = (self._settings.output_directory, self._settings.shared_directories[0])
         links, omitted_paths = dict[str, SymbolicLink](), set(self._links)
         for name, path in assign_directory_paths(self._links, names, *arguments).items():
             target = self._links[path]
             if target is None or name in directories or get_parent_paths([name]) & links.keys():
                 continue
-            if found := directories & assign_directory_paths([target], names, *arguments).keys():
+            found = directories & assign_directory_paths([target], names, *arguments).keys()
+            if found := {""} if os.fsdecode(target) in roots else found:
                 target = os.fsencode(os.path.relpath(f"/{min(found)}", os.path.dirname(f"/{name}")))
-            elif not self._find_unchanged_input(target):
+            elif target in self._changed_directories or not self._find_unchanged_input(target):
                 continue
             links[name] = SymbolicLink(target, self._link_times[path])
             omitted_paths.remove(path)
