@@ -57,6 +57,27 @@ async def test_code_is_read_during_an_outage_and_stored_after_a_restore(job, con
     assert await read_files(group, paths) == contents
 
 
+@pytest.mark.parametrize("marker", [None, "conda-meta", "pyvenv.cfg"])
+async def test_private_library_is_stored_first_outside_an_environment(job, monkeypatch, marker):
+    """CORE-302. A commit would otherwise need a file that only its node has."""
+    monkeypatch.setattr(view, "RECORDING_DELAY_SECONDS", 3600)
+    monkeypatch.setattr(view, "SPAN_TIMEOUT_SECONDS", 0)
+    monkeypatch.setattr(view, "is_private_path", lambda path, settings: b"/node-local" in path)
+    (root := job.directory / "node-local/lib").mkdir(parents=True)
+    (path := root / "libkernel.so").write_bytes(b"ELF")
+    (root.parent / (marker or "other")).touch()
+    group = await job.start()
+
+    assert await read_files(group, [bytes(path)]) == {bytes(path): b"ELF"}
+
+    assert bool(group.host._records.unrecorded_spans) == bool(marker)
+    if marker is None:
+        bundles = await job.take_checkpoint()
+        path.unlink()
+        group = await job.restore(bundles)
+        assert await read_files(group, [bytes(path)]) == {bytes(path): b"ELF"}
+
+
 async def test_later_groups_make_few_requests(job, contents, monkeypatch):
     first = await job.start(group_count=registry.MAX_UNCOORDINATED_GROUP_COUNT + 1)
     await read_files(first, contents)

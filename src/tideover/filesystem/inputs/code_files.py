@@ -21,6 +21,7 @@ _PACKAGE_MARKER = b"__init__.py"
 # Programs rarely import the tests of a package, and need few packages of a site's directory.
 _TEST_NAMES = (b"test", b"tests")
 _SITE_NAMES = (b"site-packages", b"dist-packages")
+_ENVIRONMENT_MARKERS = (b"conda-meta", b"pyvenv.cfg")
 
 
 def is_bytecode_path(path: bytes) -> bool:
@@ -35,6 +36,17 @@ def is_installed_code(path: bytes, *, is_shared: bool) -> bool:
     """Return whether `path` is a library or a module, and not one of the launch directory's own."""
     is_own = is_shared and not any(name in _SITE_NAMES for name in path.split(b"/"))
     return _is_code_name(path) and not is_own
+
+
+def is_in_environment(path: bytes, find_record: Callable[[bytes], InputDirectory | None]) -> bool:
+    """Return whether an installer has put `path` there, as far as its ancestors' records show."""
+    while path != b"/":
+        record = find_record(path := os.path.dirname(path))
+        if os.path.basename(path) in _SITE_NAMES or (
+            record and any(name in record.entries for name in _ENVIRONMENT_MARKERS)
+        ):
+            return True
+    return False
 
 
 def scan_code_tree(

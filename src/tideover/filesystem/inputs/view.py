@@ -17,7 +17,11 @@ from tideover.filesystem.content.chunk_pool import CallAgent
 from tideover.filesystem.content.chunks import compute_digest
 from tideover.filesystem.content.extents import BLOCK_BYTES, split_range
 from tideover.filesystem.content.shared_calls import SharedCalls
-from tideover.filesystem.inputs.code_files import is_bytecode_path, is_installed_code
+from tideover.filesystem.inputs.code_files import (
+    is_bytecode_path,
+    is_in_environment,
+    is_installed_code,
+)
 from tideover.filesystem.inputs.inbox import InboxRecords, InboxView
 from tideover.filesystem.inputs.new_files import NewFileWatch
 from tideover.filesystem.inputs.records import (
@@ -275,13 +279,22 @@ class HostView:
         path, entry, _ = key
         is_shared = is_below(path, self._shared_directories)
         has_one_version = bool(entry.span_digests) or (is_bytecode_path(path) and not is_shared)
-        return has_one_version and is_installed_code(path, is_shared=is_shared)
+        is_code = has_one_version and is_installed_code(path, is_shared=is_shared)
+        return is_code and not self._is_node_local(path)
+
+    def _is_node_local(self, path: bytes) -> bool:
+        """No other node may have a file of a temporary directory or of a compiler's cache."""
+        return (
+            is_private_path(os.path.dirname(path), self._settings)
+            and not is_bytecode_path(path)
+            and not is_in_environment(path, lambda item: self._directories.get((item, b"")))
+        )
 
     async def _find_span(self, key: _SpanKey) -> InputSpan:
         """The digests in a directory's record fix a file's bytes, even before a span's record."""
         unrecorded, name = self._records.unrecorded_spans, get_span_name(*key)
         if not self._is_recorded_after_use(key):
-            if not key[1].span_digests:
+            if not key[1].span_digests or self._is_node_local(key[0]):
                 return await self._span_calls.call(key, self._load_span)
             if all(map(self._is_recorded_after_use, unrecorded.values())):  # No timeout so far.
                 with contextlib.suppress(TimeoutError):
