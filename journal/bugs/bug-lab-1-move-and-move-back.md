@@ -10,8 +10,9 @@ received the group, so its 20 s had passed when it got the ranks. Nothing compar
 - A window of `agent/cpu_speed.py` does not count if transfers, or the agent's CPU time, cover over a quarter of it.
 - A node reports the share of the time in which its busiest rank needed a CPU. That share times the lack of speed bounds what the job loses. Below 10%, the node is not slow.
 - A group moves only when that loss, summed while the node has ranks, exceeds one commit latency. So a move costs at most as much as waiting already has.
+- No move starts while the ranks are larger than twice the newest commit. Without that rule, a second run on 64 machines moved a group during its first whole replication, and stalled for 38 s: the latency was that of the empty first commit.
 - A node from which a move was ordered is never the target of one.
 
-**Tests.** The last two of `tests/simulation/test_slow_nodes.py` and of `tests/agent/test_cpu_speed.py`.
+**Tests.** The last three of `tests/simulation/test_slow_nodes.py` and the last two of `tests/agent/test_cpu_speed.py`.
 
 **Cost.** A move comes later if bundles are large. A node that transfers all the time keeps its last speed. An idle spare still shows no steal time, so a group can move to a slow one once.

@@ -12,7 +12,7 @@ from tideover.protocol import events, history
 from tideover.protocol.coordinator.cut_schedule import FIRST_CUT_SECONDS, MAX_PREPARATION_SECONDS
 
 
-def list_cut_times(monkeypatch, start_time, end_time, max_loss_seconds):
+def list_cut_times(monkeypatch, start_time, end_time, max_loss_seconds, **options):
     """Omit the cut before the launch. Only one node prepares."""
     original_init = host.Host.__init__
 
@@ -30,7 +30,9 @@ def list_cut_times(monkeypatch, start_time, end_time, max_loss_seconds):
 
     monkeypatch.setattr(host.Host, "__init__", init_host)
     settings = {"checkpoint_interval_seconds": None, "max_loss_seconds": max_loss_seconds}
-    world = run_scenario(Scenario(step_count=200, boundary_stride=0, settings=settings))
+    world = run_scenario(
+        Scenario(**{"step_count": 200, "boundary_stride": 0} | options, settings=settings)
+    )
     phases = select_entries(world, history.PhaseStarted)
     return [entry.time for entry in phases if entry.phase == "snapshot"][1:]
 
@@ -50,3 +52,8 @@ def test_cut_follows_preparation(
 ):
     times = list_cut_times(monkeypatch, start_time, end_time, max_loss_seconds)
     assert [time for time in times if time < 40] == pytest.approx(expected_times, abs=3)
+
+
+def test_first_boundary_is_not_saved_during_the_preparation(monkeypatch):
+    times = list_cut_times(monkeypatch, 2, 20, 600, boundary_stride=1, setup_seconds=6)
+    assert times[0] == pytest.approx(20, abs=3)

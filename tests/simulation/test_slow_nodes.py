@@ -1,10 +1,12 @@
 """A slow node's group moves once."""
 
+import math
 from dataclasses import replace
 
 import msgspec
 import pytest
 
+from tests.simulation import ranks
 from tests.simulation.run import run_scenario, select_entries
 from tests.simulation.scenarios import (
     FIRST_TAKEOVER_SEED,
@@ -131,4 +133,22 @@ def test_group_stays_while_its_node_has_cost_less_than_a_move(busy_share, slow_s
     set_slow(source, True, busy_share)
     world.call_later(slow_seconds, set_slow, source, False)
     run_until(world, lambda: world.store.records[-1].outcome)
+    assert not list_moves(world)
+
+
+def test_group_stays_until_a_commit_has_measured_the_grown_bundles(monkeypatch):
+    """LAB-1: the copies of the commit before the allocation have made a move seem free."""
+    monkeypatch.setattr(ranks, "GROUP_BYTES", 1000)
+    settings = {"checkpoint_interval_seconds": 600.0, "max_loss_seconds": 2000.0}
+    world = World(Scenario(slow_cpu_ids=(), step_count=300, step_seconds=1.0, settings=settings))
+    run_until(world, lambda: world.highest_step > 5)
+    monkeypatch.setattr(ranks, "GROUP_BYTES", 1_000_000)
+    world.scenario = replace(world.scenario, transfer_seconds=60.0, time_spread=0.1)
+    source = next(host for host in world.get_live_hosts() if host.instances)
+    coordinator = next(filter(None, (host.machine.coordinator for host in world.get_live_hosts())))
+    coordinator._checkpoints.restart_interval(-math.inf)
+    set_slow(source, True, 0.5)
+    world.call_later(50.0, set_slow, source, False)
+    run_until(world, lambda: world.store.records[-1].outcome)
+    assert select_entries(world, history.NodeSlowed)
     assert not list_moves(world)

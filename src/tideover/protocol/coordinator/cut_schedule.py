@@ -60,6 +60,8 @@ class CutSchedule:
             self._watch_switch(checkpoints.switch)
         if checkpoints.switch is None:
             self._start_due_cut()
+        if self._is_preparing and self._is_growth_unsaved() and checkpoints.standing_cut:
+            checkpoints.set_standing_cut(None)  # The cut after the preparation replaces it.
         self._progress.advance_standing_cut()
         self._progress.advance_attempt()
 
@@ -198,9 +200,8 @@ class CutSchedule:
         """A periodic checkpoint may wait for the hold of a takeover, or for room in the caches."""
         environment = self._environment
         age_seconds = environment.now - self._checkpoints.started_at
-        is_automatic = environment.parameters.checkpoint_interval_seconds is None
-        has_grown = is_automatic and self._grown_at > self._checkpoints.started_at
-        is_first_due = has_grown or (newest.cut_number <= 1 and not newest.is_boundary)
+        is_first_due = newest.cut_number <= 1 and not newest.is_boundary
+        is_first_due |= self._is_growth_unsaved()
         interval_seconds = self._checkpoints.get_interval()
         if age_seconds < min(interval_seconds, FIRST_CUT_SECONDS if is_first_due else math.inf):
             return False
@@ -222,6 +223,11 @@ class CutSchedule:
                 environment.parameters, self._costs.latency_seconds, age_seconds
             )
         )
+
+    def _is_growth_unsaved(self) -> bool:
+        """Return whether ranks have doubled since the last cut, if the interval is automatic."""
+        is_automatic = self._environment.parameters.checkpoint_interval_seconds is None
+        return is_automatic and self._grown_at > self._checkpoints.started_at
 
     def _needs_early_checkpoint(self) -> bool:
         """Return whether a takeover may finish late, and no cut has followed its notice."""

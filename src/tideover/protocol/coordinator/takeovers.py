@@ -232,8 +232,9 @@ class Takeovers:
     def update_takeovers(self) -> None:
         """Start and cancel takeovers, set their phases, and note whether the job is paused."""
         self._assign_standbys()
-        for group, host in self._slow_nodes.choose_moves(self.by_group).items():
-            self._start_standby(group, host, is_optional=True)
+        if self._is_move_cost_known():
+            for group, host in self._slow_nodes.choose_moves(self.by_group).items():
+                self._start_standby(group, host, is_optional=True)
         self._precopy.update_estimates(self._list_moves())
         for group, takeover in self.by_group.items():
             self._update_phase(group, takeover)
@@ -249,6 +250,15 @@ class Takeovers:
             self.paused_since = None
         elif self.paused_since is None:
             self.paused_since = self._environment.now
+
+    def _is_move_cost_known(self) -> bool:
+        """Return whether the measured transfers were of bundles of about the ranks' size."""
+        attempt, commit = self._checkpoints.attempt, self._log.tail.newest_commit
+        if commit is None or self._costs.highest.is_preparing:
+            return False
+        return attempt is None or (
+            attempt.is_captured and attempt.byte_count <= 2 * sum(commit.group_bytes)
+        )
 
     def _assign_standbys(self) -> None:
         """Give the available nodes to the groups that need to move, earliest deadline first."""
