@@ -43,7 +43,7 @@ The tests of MPICH 4.1.3 ran at 7ac03504 in `tests.data_plane.harness`, mostly i
 
 | Count | Reason | Tests |
 |---|---|---|
-| 10 | They timed out. Of the five that were rerun under bba3f8ca without cuts, three took over 30 s there too, one took 15 s, and `dup_leak_test` passes in both with fewer iterations. | Six with random datatypes of 262,144 items, `lots_of_types`, `atomic_rmw_gacc`, `large_acc_flush_local`, `dup_leak_test` |
+| 10 | They timed out. Of the five that were rerun under bba3f8ca without cuts, three took over 30 s there too, one took 15 s, and `dup_leak_test` passes with 1,000 iterations in 1.4 s there and in 7 s now. It took 8 s before flow control and the pool; the barrier of a constructor is the likely cause. | Six with random datatypes of 262,144 items, `lots_of_types`, `atomic_rmw_gacc`, `large_acc_flush_local`, `dup_leak_test` |
 | 10 | The reasons of the second table. | `typename*`, `longdouble`, `cartsuball`, `version`, `session*`, `cmsplit_type`, `external32_derived_dtype` |
 | 1 | FIELD-5, as under bba3f8ca. | `recvnull` |
 | 2 | They use a copy of a freed datatype's handle, and rely on the next datatype getting that handle, as in MPICH and bba3f8ca. The pool reserves it for an equal datatype, so the call fails with `MPI_ERR_TYPE`. | `indexed_misc`, `indexed_misc_oldapi` |
