@@ -108,9 +108,30 @@ def test_copied_directories_and_tests_for_an_input_s_ancestors_are_accepted(rele
     released.assert_finishes(expected)
 
 
-def test_scratch_file_of_one_name_on_two_ranks_stops_the_job(released):
-    step = SCRATCH_STEP.format(write="path.write_text(str(comm.rank))")
-    released.select_script("c9594b4c", step=step)
+SCRATCH_SETUP = """
+import contextlib, ctypes, subprocess
+libc, own_path = ctypes.CDLL(None), directory / f"own-{comm.rank}"
+"""
+SCRATCH_WRITES = {
+    "python": "path.write_text(str(comm.rank))",
+    "native": "os.write(fd := libc.creat(bytes(path), 0o600), b'%d' % comm.rank), os.close(fd)",
+    "child": "subprocess.run(f'echo {comm.rank} >{path}', shell=True, start_new_session=True)",
+    "rename": "own_path.write_text(str(comm.rank)), own_path.rename(path)",
+    "exclusive": "with contextlib.suppress(FileExistsError), open(path, 'x') as file: "
+    "file.write(str(comm.rank))",
+}
+
+
+@pytest.mark.parametrize(
+    ("release", "writer", "node_count"),
+    [("bf84b0a", "native", 2), ("c9594b4c", "native", 1)]
+    + [("c9594b4c", name, 2) for name in SCRATCH_WRITES if name != "native"],
+)
+def test_scratch_file_of_one_name_on_two_ranks_stops_the_job(released, release, writer, node_count):
+    """OPS-218."""
+    step = SCRATCH_STEP.format(write=SCRATCH_WRITES[writer])
+    released.select_script(release, setup=SCRATCH_SETUP, step=step)
+    released.select(release, "script.py", node_count=node_count, ranks_per_node=2 // node_count)
     released.stop_release()
     launcher = released.resume(migrate_options=())
     assert launcher.wait() == 1, launcher.describe_result()
@@ -119,12 +140,22 @@ def test_scratch_file_of_one_name_on_two_ranks_stops_the_job(released):
     assert CommitLog(released.job.store).read_job().upgrade
 
 
-@pytest.mark.xfail(strict=True, reason="OPS-218: an open in native code raises no audit event")
-def test_scratch_file_that_native_code_writes_is_exact_or_stops_the_job(released):
-    setup = "import ctypes; libc = ctypes.CDLL(None)"
-    write = "os.write(fd := libc.creat(bytes(path), 0o600), b'%d' % comm.rank), os.close(fd)"
-    released.select_script("bf84b0a", setup=setup, step=SCRATCH_STEP.format(write=write))
-    assert_exact_or_stopped(released)
+def test_writers_of_a_scratch_file_are_known_after_a_resume(released):
+    """Rank 0 writes before the gate of step 290, and rank 1 after it."""
+    step = """
+    if step == (289, 291)[comm.rank]:
+        (directory / "scratch").write_text(str(comm.rank))
+    if step == 293:
+        state["total"] += int((directory / "scratch").read_text())
+        (directory / "scratch").unlink(missing_ok=True)
+    """
+    released.select_script("c9594b4c", step=step)
+    released.stop_release()
+    released.stop_upgraded_job(migrate_options=())
+    released.gates.release()
+    launcher = released.resume(migrate_options=())
+    assert launcher.wait() == 1, launcher.describe_result()
+    assert "several ranks write 'scratch'" in launcher.stderr
 
 
 def test_files_that_all_ranks_create_or_write_alike_are_accepted(released):
@@ -135,6 +166,11 @@ def test_files_that_all_ranks_create_or_write_alike_are_accepted(released):
     if comm.rank == 1:
         with open(directory / "log", "a") as log:
             print(step, file=log)
+    if step > 280:  # A rank and its children are one writer.
+        os.system(f"echo {step} >{(path := directory / f'scratch-{comm.rank}')}")
+        state["total"] += int(path.read_text())
+        path.write_text("")
+        path.unlink()
     """
     released.select_script("c9594b4c", setup=setup, step=step)
     expected = released.run_reference()

@@ -69,6 +69,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
         run_id: Agents with the same id share the `start_index` of the first of them.
         notify_command: The words of `--notify-command`, or none.
         released_checkpoint_ids: Those from before an upgrade, which the job must not delete.
+        checks_output_writers: A release has given each Python rank its own output directory.
         migration: Set under `tideover migrate`.
         resume_command: The command line that `tideover status` shows for a resume.
     """
@@ -87,6 +88,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     output_umask: int | None = None
     has_piped_stdin: bool = False
     released_checkpoint_ids: tuple[str, ...] = ()
+    checks_output_writers: bool = False
     reduction_order: ReductionOrder = "mpich"
     token: str
     node_id: str

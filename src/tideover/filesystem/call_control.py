@@ -14,6 +14,9 @@ CONTROL_IOCTL = 3 << 30 | CONTROL_RECORD.size << 16 | 0x7705  # _IOWR('w', 5, CO
 LOCK_DIRECTORY_IOCTL = 0x7706
 # This extended attribute of a directory is its present path, with a final null byte.
 PATH_ATTRIBUTE = b"to.path"
+# An upgraded rank sets these on the output directory, for `writer_records.py`. The first has its
+# session's id, its number and its phase, of which 0 is not checked.
+PHASE_ATTRIBUTE, WRITTEN_PATH_ATTRIBUTE = b"to.phase", b"to.written"
 
 
 class Command(enum.IntEnum):

@@ -24,8 +24,8 @@ from tideover.filesystem.small_transfers import SmallTransfers
 from tideover.filesystem.waits import REFUSAL_ERRNO
 
 # The mounted connection, and an unused open of the device. Linux 6.1 clones the first into the
-# second only if both were opened in one user namespace.
-FuseDescriptors = tuple[int, int]
+# second only if both were opened in one user namespace. A third is the sandbox's /proc.
+FuseDescriptors = tuple[int, ...]
 
 _MOUNT_POLL_SECONDS = 0.002
 _MAX_BACKGROUND_REQUESTS = 0xFFFF  # The kernel would hold back a RELEASE beyond this count.
@@ -76,7 +76,7 @@ class FuseDevice:
         self.eager_handlers: set[Handler] = set()
         self.gate = RequestGate()
         self.can_map_direct_files = False
-        self._descriptor, self._clone_descriptor = descriptors
+        self._descriptor, self._clone_descriptor = descriptors[:2]
         self._node_ids, self._tasks = node_ids, tasks
         self._buffer = memoryview(bytearray(fuse.MAX_TRANSFER_BYTES + 4096))
         self._lock_waits: dict[int, asyncio.Event] = {}

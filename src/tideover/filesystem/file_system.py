@@ -33,6 +33,7 @@ from tideover.filesystem.rename_races import RenameRaces
 from tideover.filesystem.settings import FileServerSettings
 from tideover.filesystem.tables import TableSet
 from tideover.filesystem.waits import Waits
+from tideover.filesystem.writer_records import WriterRecords
 from tideover.protocol.identifiers import Epoch
 
 
@@ -110,6 +111,8 @@ class FileSystem:
         names = NameRequests(context, namespace, data, caches, races)
         FileRequests(context, names, namespace, data, caches, locks, self._listings, races)
         ExtendedAttributeRequests(context, inodes)
+        if settings.checks_output_writers:
+            WriterRecords(context, self._fuse_descriptors[2])
         collector = OrphanCollector(context, inodes, directories, data, caches, locks)
 
         async def serve_requests() -> None:

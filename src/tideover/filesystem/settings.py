@@ -40,4 +40,5 @@ class FileServerSettings(msgspec.Struct, frozen=True, kw_only=True):
     home_directory: str | None = None
     uncovered_root: str = ""  # Where the ranks have this tree without the mounts that cover it.
     max_unstored_bytes: int = 1 << 30  # Writers wait above this, or above the server's own limit.
+    checks_output_writers: bool = False  # See `writer_records.py`.
     disk_share: float = 0.25  # Of the free space in `work_directory`, for cached chunks.

@@ -25,7 +25,7 @@ FUSE_DEVICE = "/dev/fuse"
 _MS_NOSUID, _MS_NODEV, _MS_NOEXEC = 2, 4, 8
 _MS_REC, _MS_UNBINDABLE, _MS_PRIVATE = 1 << 14, 1 << 17, 1 << 18
 _AT_FDCWD, _AT_EMPTY_PATH, _AT_RECURSIVE = -100, 0x1000, 0x8000
-_OPEN_TREE_CLONE, _MOVE_MOUNT_F_EMPTY_PATH = 1, 4
+_OPEN_TREE_CLONE, _MOVE_MOUNT_F_EMPTY_PATH, _FSCONFIG_CMD_CREATE = 1, 4, 6
 _READ_ONLY_ATTRIBUTES = struct.pack("4Q", 1, 0, 0, 0)  # struct mount_attr with MOUNT_ATTR_RDONLY
 
 # Devices without state. No rank has a controlling terminal, so /dev/tty never opens.
@@ -55,6 +55,16 @@ def mount_fuse(directory: str, descriptor: int) -> None:
 
 def mount_proc(directory: str) -> None:
     _mount("proc", directory, _MS_NOSUID | _MS_NODEV | _MS_NOEXEC)
+
+
+def create_detached_proc() -> int:
+    """Return the root of a new /proc of the caller's PID namespace, which has no mount point."""
+    context = call_kernel(Call.FSOPEN, b"proc", 0)
+    try:
+        call_kernel(Call.FSCONFIG, context, _FSCONFIG_CMD_CREATE, None, None, 0)
+        return call_kernel(Call.FSMOUNT, context, 0, _MS_NOSUID | _MS_NODEV | _MS_NOEXEC)
+    finally:
+        os.close(context)
 
 
 def build_root(settings: SandboxSettings, has_fuse_root: bool) -> None:

@@ -200,10 +200,11 @@ def enter_sandbox(
         mounts.make_mounts_private()
         if connection is not None and fuse_descriptor is not None:
             mounts.mount_fuse(settings.mount_directory, fuse_descriptor)
+            descriptors = [fuse_descriptor, os.open(mounts.FUSE_DEVICE, os.O_RDWR)]
+            if settings.shares_proc:
+                descriptors.append(mounts.create_detached_proc())
             with connection:
-                socket.send_fds(
-                    connection, [b"\0"], [fuse_descriptor, os.open(mounts.FUSE_DEVICE, os.O_RDWR)]
-                )
+                socket.send_fds(connection, [b"\0"], descriptors)
         confinement.close_other_descriptors([*kept_descriptors, exit_writer])
         mounts.build_root(settings, has_fuse_root=run_file_server is not None)
         if name_connection is not None:
@@ -283,10 +284,10 @@ def _start_file_server(
         connection.close()
         _keep_only([*server_descriptors, server_connection.fileno()])
         with server_connection:
-            descriptors = socket.recv_fds(server_connection, 1, 2)[1]
+            descriptors = socket.recv_fds(server_connection, 1, 3)[1]
         while not descriptors:  # The supervisor reports why, and the keeper then ends this process.
             signal.pause()
-        run_file_server((descriptors[0], descriptors[1]))
+        run_file_server(tuple(descriptors))
     except SystemExit as request:
         os._exit(request.code if isinstance(request.code, int) else 1)
     except BaseException:

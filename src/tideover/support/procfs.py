@@ -122,9 +122,9 @@ def read_stat_fields(pid: int, tid: int | None = None) -> list[bytes]:
     return [b"", *head.split(b" (", 1), *tail.split()]
 
 
-def read_status(tid: int) -> dict[str, str]:
+def read_status(tid: int, proc_path: str = "/proc") -> dict[str, str]:
     """Return the entries of the `status` of a process or thread."""
-    return _parse_entries(read_file(f"/proc/{tid}/status"))
+    return _parse_entries(read_file(f"{proc_path}/{tid}/status"))
 
 
 def read_descriptor_text(pid: int, descriptor: int) -> str:

@@ -98,5 +98,6 @@ def create_server_settings(settings: NodeSettings, job_id: str, group: int) -> F
         home_directory=home_directory,
         uncovered_root=UNCOVERED_ROOT,
         max_unstored_bytes=max(int(rate * seconds), MIN_UNSTORED_BYTES),
+        checks_output_writers=settings.checks_output_writers,
         disk_share=DISK_SHARE * settings.memory_share,
     )

@@ -110,7 +110,8 @@ def apply_upgrade(settings: NodeSettings, job: JobDescription) -> NodeSettings:
     target = program.target if kind == "python" else sys.executable
     command = (program.target,) * (kind != "python") + program.arguments
     arguments = ("-P", "-m", LAUNCHERS[kind], *command)
-    return replace(settings, program=replace(program, target=target, arguments=arguments))
+    program = replace(program, target=target, arguments=arguments)
+    return replace(settings, program=program, checks_output_writers=kind == "python")
 
 
 def create_conversion_settings(

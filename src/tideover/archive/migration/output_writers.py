@@ -1,85 +1,47 @@
-"""Stops an upgraded Python job whose ranks rely on output directories of their own.
+"""The rank's side of `filesystem/writer_records.py`, which finds shared scratch files."""
 
-Until the end of `job.run`, a released rank's write changed no other rank's file. Now all share one
-directory. Only the opens that raise an audit event are seen, which native code's do not.
-"""
-
-import contextlib
+import enum
 import os
 import sys
 from typing import Any
 
-import xxhash
+from tideover.filesystem.call_control import PHASE_ATTRIBUTE, WRITTEN_PATH_ATTRIBUTE
+from tideover.filesystem.settings import OUTPUT_DIRECTORY
+from tideover.job.handle import Job
 
-from tideover.filesystem.settings import IMPORT_DIRECTORY, OUTPUT_DIRECTORY
-from tideover.job.failures import stop_job
-from tideover.job.handle import init
 
-# Has symbolic links to a rank's number, named by the hash of a phase, a path and a role.
-_CLAIM_DIRECTORY = f"{IMPORT_DIRECTORY}/writers"
-_PREFIX = f"{OUTPUT_DIRECTORY}/"
-_EVENTS = frozenset(("open", "os.remove", "os.rename", "shutil.rmtree"))
+class WriterPhase(enum.IntEnum):
+    UNCHECKED = 0
+    SET_UP = 1
+    FIRST_STEPS = 2  # Those before the load of a released checkpoint, or all without one.
+    LATER_STEPS = 3
 
 
 class OutputWriters:
-    """Create it before the program's first line.
-
-    Several ranks may write one file, which the releases required to have equal bytes, unless one
-    of them also reads, removes or renames it. Set-up and the steps are separate phases. A second
-    writer and a consumer each leave a link and then look for the other's, so one of them sees both.
-    """
+    """Create it before the program's first line."""
 
     def __init__(self, rank: int) -> None:
-        self._rank = str(rank)
-        self._written_paths: dict[str, set[str]] = {"set-up": set(), "steps": set()}
-        sys.addaudithook(self._handle_event)
+        self._rank, self._session_id, run_steps = rank, os.getsid(0), Job.run
 
-    def clear(self) -> None:
-        """Call when the import has removed the links."""
-        self._written_paths["steps"].clear()
+        def run(*arguments: Any, **keywords: Any) -> None:
+            self.set_phase(WriterPhase.FIRST_STEPS)
+            try:
+                run_steps(*arguments, **keywords)
+            finally:
+                self.set_phase(WriterPhase.UNCHECKED)
 
-    def _handle_event(self, event: str, arguments: tuple[Any, ...]) -> None:
-        if event not in _EVENTS or isinstance(arguments[0], int):
-            return
-        job = init() if init.cache_info().currsize else None
-        if job and job._has_run and job._running_step is None:
-            return
+        Job.run = run  # type: ignore[method-assign]
+        self.set_phase(WriterPhase.SET_UP)
+        sys.addaudithook(_report_exclusive_open)
+
+    def set_phase(self, phase: WriterPhase) -> None:
+        value = b"%d %d %d" % (self._session_id, self._rank, phase)
+        os.setxattr(OUTPUT_DIRECTORY, PHASE_ATTRIBUTE, value)
+
+
+def _report_exclusive_open(event: str, arguments: tuple[Any, ...]) -> None:
+    """If another rank has created the file, the kernel fails such an open after a mere lookup."""
+    if event == "open" and arguments[2] & os.O_EXCL and not isinstance(arguments[0], int):
         path = os.path.abspath(os.fsdecode(arguments[0]))
-        if not path.startswith(_PREFIX):
-            return
-        phase = "steps" if job and job._has_run else "set-up"
-        written_paths = self._written_paths[phase]
-        access_mode = arguments[2] & os.O_ACCMODE if event == "open" else os.O_RDONLY
-        if access_mode != os.O_RDONLY and path not in written_paths:
-            written_paths.add(path)
-            if not self._claim_role(phase, path, "first writer"):
-                self._check_role(phase, path, "second writer", "consumer")
-        if access_mode == os.O_WRONLY:
-            return
-        paths = [path] if path in written_paths else []
-        if event != "open" and os.path.isdir(path):
-            paths = [item for item in written_paths if item.startswith(f"{path}/")]
-        for item in paths:
-            self._check_role(phase, item, "consumer", "second writer")
-
-    def _claim_role(self, phase: str, path: str, role: str) -> bool:
-        """Return whether this rank is the first with `role`."""
-        link_path = _get_link_path(phase, path, role)
-        os.makedirs(_CLAIM_DIRECTORY, exist_ok=True)
-        with contextlib.suppress(FileExistsError):
-            os.symlink(self._rank, link_path)
-        return os.readlink(link_path) == self._rank
-
-    def _check_role(self, phase: str, path: str, role: str, conflicting_role: str) -> None:
-        self._claim_role(phase, path, role)
-        if os.path.lexists(_get_link_path(phase, path, conflicting_role)):
-            stop_job(
-                f"several ranks write {path.removeprefix(_PREFIX)!r} in job.output_directory, and "
-                "one of them reads, removes or renames it. The job's release gave each rank its "
-                "own file of that name, but now they share one"
-            )
-
-
-def _get_link_path(phase: str, path: str, role: str) -> str:
-    digest = xxhash.xxh3_128_hexdigest(os.fsencode(f"{phase} {role} {path}"))
-    return f"{_CLAIM_DIRECTORY}/{digest}"
+        if path.startswith(f"{OUTPUT_DIRECTORY}/"):
+            os.setxattr(OUTPUT_DIRECTORY, WRITTEN_PATH_ATTRIBUTE, os.fsencode(path))

@@ -27,7 +27,7 @@ from tideover.archive.migration.generators import (
     has_native_states,
     restore_generators,
 )
-from tideover.archive.migration.output_writers import OutputWriters
+from tideover.archive.migration.output_writers import OutputWriters, WriterPhase
 from tideover.archive.migration.pinned_loader import PinnedLoader
 from tideover.errors import ProgramError
 from tideover.filesystem.settings import IMPORT_DIRECTORY, OUTPUT_DIRECTORY
@@ -176,7 +176,7 @@ class _ReleasedImport(Import):
         super().run(advance, state)
         self.comm.Barrier()  # Rank 0 has emptied the import's directory.
         if self.resumption.writers:
-            self.resumption.writers.clear()
+            self.resumption.writers.set_phase(WriterPhase.LATER_STEPS)
         restore_generators(self.resumption.released.generators)
         if self.resumption.released.checks_variables:
             self.resumption.variables = variables = Variables(state, {"advance": advance})
@@ -211,6 +211,8 @@ class _ReleasedImport(Import):
                 until(state)
             wait_for_background_work()
             output.end()
+        if resumption.writers:  # The import replaces the files next.
+            resumption.writers.set_phase(WriterPhase.UNCHECKED)
 
     def load_state(self, state: Any, data: memoryview, record: RankRecord) -> None:
         released, loader = self.resumption.released, self.resumption.loader
