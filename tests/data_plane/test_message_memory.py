@@ -92,16 +92,30 @@ def test_messages_below_the_limit_arrive(tmp_path, small_message_limit, round_me
     assert len(outputs[0].split()) == len(sizes)
 
 
+def save_with_payloads(service):
+    """Return the state, after reading each payload stream in blocks as a checkpoint does."""
+    block, byte_counts = memoryview(bytearray(MIB)), []
+
+    def read_stream(_, stream):
+        for offset in range(0, stream.size, MIB):
+            stream.read_into(block[: stream.size - offset], offset)
+        byte_counts.append(stream.size)
+
+    data = service.save(read_stream)
+    assert sum(byte_counts) >= PENDING_BYTES
+    return data
+
+
 def test_saved_state_does_not_hold_a_message_as_one_value(parked_service):
     """The state is one MessagePack document, whose values end at 4 GiB."""
-    saved_byte_count = len(parked_service.save())
+    saved_byte_count = len(save_with_payloads(parked_service))
     assert saved_byte_count < PENDING_BYTES // 2
 
 
 def test_checkpoint_does_not_copy_messages_outside_the_memory_budget(parked_service):
     tracemalloc.start()
     try:
-        parked_service.save()
+        save_with_payloads(parked_service)
         _, peak_bytes = tracemalloc.get_traced_memory()
     finally:
         tracemalloc.stop()

@@ -5,8 +5,6 @@ import os
 import random
 import stat
 
-import pytest
-
 from tests.file_storage.harness import JOB_ID, MIB, on_all_stores
 from tideover.filesystem.content.stored_records import get_record_prefix
 from tideover.filesystem.manifest import STRIPE_BYTES
@@ -79,7 +77,7 @@ async def test_every_file_gets_a_path(job):
     }
 
 
-@pytest.mark.parametrize("store", ["file_server", "s3"], indirect=True)
+@on_all_stores
 async def test_link_to_an_input_is_copied_or_named(job):
     (job.directory / "grid").write_bytes(b"grid")
     (job.launch_directory / "hosts_link").symlink_to("../grid")
@@ -91,7 +89,9 @@ async def test_link_to_an_input_is_copied_or_named(job):
         group.add_file(name, 0, stat.S_IFLNK, link_target=target)
     await job.commit(is_final=True)
     assert job.read_files() == {"small": b"grid"}
-    assert job.entries[-1].message.endswith(f"/hidden', '{job.launch_directory}/large'")
+    names = ["hidden"] if job.store.has_links else ["hidden", "large"]
+    paths = ", ".join(f"'{job.launch_directory}/{name}'" for name in names)
+    assert job.entries[-1].message.endswith(f": {paths}")
 
 
 async def test_two_files_with_one_path_are_both_published(job):

@@ -99,6 +99,19 @@ def test_transfers_with_gaps_take_few_calls(job, suffix):
     assert max(map(int, words[::2])) < 500
 
 
+@pytest.mark.parametrize("call", ["Write_all", "Read_all"])
+def test_small_collective_transfer_with_gaps_takes_few_calls(job, call):
+    """USER-8, KB-59. Both ranks together make one call for every 20 ranges at most."""
+    source = f"""
+        file.Set_size(24 * COUNT)
+        initial_count = count_calls()
+        file.{call}(values[:2000])
+        print(count_calls() - initial_count)
+        file.Close()
+    """
+    assert sum(map(int, run_job(job, 1, 2, source))) < 200
+
+
 @pytest.mark.parametrize("node_count", [1, 2])
 def test_rows_take_few_calls_and_are_visible_at_once(job, node_count):
     """The ranks take turns. No call of MPI follows a rank's rows before the other has used them."""
