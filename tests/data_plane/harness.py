@@ -22,6 +22,7 @@ from tideover.support.libc import create_memory_file, open_process_descriptor
 
 NO_LIMIT = 1 << 62
 TIMEOUT_SECONDS = 240
+BACKOFF_CUT_COUNT = 150
 _WORD_SPACING = 16
 
 
@@ -176,11 +177,12 @@ class MpiJob(contextlib.AbstractContextManager):
                 raise TimeoutError(f"steps={self.get_steps()}, blocked={self.blocked}")
             self.serve_once(0.02)
 
-    def finish(self, cut_seconds=None, timeout_seconds=TIMEOUT_SECONDS):
+    def finish(self, cut_seconds=None, timeout_seconds=TIMEOUT_SECONDS, *, backs_off=False):
         """Return each rank's standard output.
 
         With `cut_seconds`, try `cut_anywhere` at that interval. The cuts replace each group in
-        turn, and then all groups.
+        turn, and then all groups. On a loaded machine the ranks barely advance in that time, so
+        with `backs_off` it grows once there have been `BACKOFF_CUT_COUNT` cuts.
         """
         deadline = time.monotonic() + timeout_seconds
         choices = [*([group] for group in range(self.group_count)), range(self.group_count)]
@@ -189,6 +191,8 @@ class MpiJob(contextlib.AbstractContextManager):
             while (remaining_seconds := cut_time - time.monotonic()) > 0:
                 self.serve_once(remaining_seconds)
             self.cut_anywhere(choices[self.cut_count % len(choices)])
+            if backs_off and self.cut_count > BACKOFF_CUT_COUNT:
+                cut_seconds *= 1.05
         self.wait_until(self.has_ended, deadline - time.monotonic())
         self.serve_once(0)
         return self.read_outputs()
@@ -268,10 +272,12 @@ def save_service(service):
     return service.save(copy_stream), streams
 
 
-def run_ranks(command, rank_count, group_size=None, *, cut_seconds=None, **options):
+def run_ranks(
+    command, rank_count, group_size=None, *, cut_seconds=None, backs_off=False, **options
+):
     """Return each rank's standard output, or raise `RankError`. See `MpiJob` for `options`."""
     with MpiJob(command, rank_count, group_size, **options) as job:
-        return job.finish(cut_seconds)
+        return job.finish(cut_seconds, backs_off=backs_off)
 
 
 def main():

@@ -230,6 +230,6 @@ def test_random_messages_survive_replacements(tmp_path, seed, rank_count, group_
     with MpiJob(command, rank_count, group_size, limit=1) as job:
         job.run_to_step(1)
         job.set_limit(NO_LIMIT)
-        assert job.finish(cut_seconds=0.04) == expected_outputs
+        assert job.finish(cut_seconds=0.04, backs_off=True) == expected_outputs
         assert job.cut_count > 3
     assert all("verified" in output for output in expected_outputs)

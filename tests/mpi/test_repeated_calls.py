@@ -53,7 +53,7 @@ def test_answers_and_handles_depend_on_no_cut_or_memo(
 
     monkeypatch.setattr(memos, "MAX_TOTAL_SIZE", 20_000)
     with MpiJob(command, 3, 2) as job:
-        assert job.finish(cut_seconds=0.02) == expected
+        assert job.finish(cut_seconds=0.02, backs_off=True) == expected
         assert job.cut_count
 
 
@@ -132,7 +132,9 @@ def test_communicators_share_plans_only_with_equal_ones(tmp_path, monkeypatch):
         while (size) printf("%d", ranks[--size]);
         putchar(' '); }"""
 
-    outputs = run_ranks([build_statements(MPICH_5, tmp_path, statements)], 3, 2, cut_seconds=0.05)
+    outputs = run_ranks(
+        [build_statements(MPICH_5, tmp_path, statements)], 3, 2, cut_seconds=0.05, backs_off=True
+    )
 
     for rank, output in enumerate(outputs):
         for index, word in zip(range(300), output.split(), strict=True):
