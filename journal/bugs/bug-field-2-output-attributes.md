@@ -15,5 +15,9 @@ of every directory that it has changed, so the last one does. `failures/` gets t
 
 **Links (KB-18).** A directory store gets a link to a directory of `output/` as a relative link, and one to an unchanged input as a link to the host's path. It is staged and fenced like a file.
 
-**Open (KB-18).** Elsewhere such a link is still only named in a message. S3 has no links. The file server checks a path for links before it opens it, so a client that could create one in between could leave its job's directory.
+The file server checks a path for links before it opens it, so a client that could create one in between could leave its job's directory. So a client has links only below `output/` and `unknown-output/`,
+and a request that creates or moves one excludes the job's other requests that may reach those (`link_lock.py`). Heartbeats, the log and chunks never wait. The lock is one process's, so a directory must have one server.
+The client stages an empty file for the fence, and never learns the name of the staged link. The cost is two requests for each link. A link to an input has the nodes' path, which the server's host may lack. Tests: `tests/store/test_shared_writes.py`.
+
+**Open (KB-18).** S3 has no links, so there such a link is only named in a message.
 An unmounted store has [its own file](bug-kb-18-unmounted-store.md).

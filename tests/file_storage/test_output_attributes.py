@@ -178,6 +178,7 @@ async def test_stop_publishes_a_growing_file(job):
     assert job.store.get_size("output/history") == 2 * MIB
 
 
+@on_file_stores
 async def test_links_to_directories_and_inputs_are_published(job, root):
     """KB-18"""
     (job.launch_directory / "data").mkdir()
@@ -201,17 +202,7 @@ async def test_links_to_directories_and_inputs_are_published(job, root):
     assert not (root / "unknown-output").exists()
 
 
-@pytest.mark.parametrize(
-    "store",
-    [
-        "directory",
-        pytest.param(
-            "file_server",
-            marks=pytest.mark.xfail(strict=True, reason="KB-18: the file server has no links"),
-        ),
-    ],
-    indirect=True,
-)
+@on_file_stores
 async def test_link_to_a_large_input_is_published(job, root):
     with open(job.launch_directory / "forcing", "wb") as file:
         file.truncate(1 << 40)

@@ -89,7 +89,7 @@ async def test_link_to_an_input_is_copied_or_named(job):
         group.add_file(name, 0, stat.S_IFLNK, link_target=target)
     await job.commit(is_final=True)
     assert job.read_files() == {"small": b"grid"}
-    names = ["hidden"] if job.store.has_links else ["hidden", "large"]
+    names = ["hidden"] if job.store.has_links() else ["hidden", "large"]
     paths = ", ".join(f"'{job.launch_directory}/{name}'" for name in names)
     assert job.entries[-1].message.endswith(f": {paths}")
 

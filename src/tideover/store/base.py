@@ -94,8 +94,6 @@ class Store(ABC):
         max_guarded_bytes: The largest object that `put_guarded` can write.
         max_key_bytes: The longest key. A directory leaves the rest of PATH_MAX to its root.
         has_file_attributes: The objects are files, which have modes, times and directories.
-        has_links: It has `put_guarded_link`. The file server lacks it, since a client could use a
-            link to leave its job's directory.
         queues_parts: `put_stream` asks for a part before the store has the large, page-aligned one
             before it. An upload must then limit its bytes in flight.
         has_long_timeouts: Wait for a busy server, for a caller that has no retry of its own.
@@ -104,7 +102,6 @@ class Store(ABC):
     max_guarded_bytes: float = math.inf
     max_key_bytes = 3072
     has_file_attributes = True
-    has_links = False
     queues_parts = True
     has_long_timeouts = False
 
@@ -231,6 +228,10 @@ class Store(ABC):
 
         with ThreadPoolExecutor(_BATCH_THREAD_COUNT) as executor:
             return list(executor.map(put_file, files))
+
+    def has_links(self) -> bool:
+        """Return whether `put_guarded_link` works."""
+        return False
 
     def put_guarded_link(
         self, key: str, link: SymbolicLink, guard: Callable[[], bool], output_id: str

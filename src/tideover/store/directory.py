@@ -72,7 +72,6 @@ class MissingRootError(StoreError):
 class DirectoryStore(Store):
     """Each object is the file `path/key`, private unless the job shares its output."""
 
-    has_links = True
     queues_parts = False
 
     def __init__(self, path: str | os.PathLike[str]) -> None:
@@ -193,6 +192,9 @@ class DirectoryStore(Store):
                 return [False] * len(files)
             stack.pop_all()
         return self.install_files(batch_name, [(file.key, file.attributes) for file in files])
+
+    def has_links(self) -> bool:
+        return True
 
     def put_guarded_link(
         self, key: str, link: SymbolicLink, guard: Callable[[], bool], output_id: str

@@ -14,6 +14,7 @@ from tideover.store.base import FileAttributes, Store
 
 UMASK_KEY = "options/output-umask"
 OUTPUT_DIRECTORY_NAME = "output"
+UNKNOWN_OUTPUT_DIRECTORY_NAME = "unknown-output"
 
 
 def share_output(store: Store, umask: int | None) -> None:

@@ -34,9 +34,8 @@ from tideover.filesystem.publication.receipts import ANNOUNCED, append_receipt, 
 from tideover.store.base import SharedUpload, Store
 from tideover.store.deletions import list_nested_jobs
 from tideover.store.keys import InvalidKeyError
-from tideover.store.output_access import OUTPUT_DIRECTORY_NAME
+from tideover.store.output_access import OUTPUT_DIRECTORY_NAME, UNKNOWN_OUTPUT_DIRECTORY_NAME
 
-UNKNOWN_OUTPUT_DIRECTORY_NAME = "unknown-output"
 REMOVAL_THREAD_COUNT = 32
 
 

@@ -249,7 +249,7 @@ class OutputTree(FileContents):
         A link leads to a directory of `output/`, or else to an unchanged input on the host. A
         directory in which the job has changed anything is no such input.
         """
-        if not (self._links and self._store.has_links):
+        if not (self._links and self._store.has_links()):
             return {}, list(self._links)
         names, arguments = self._sources.keys(), (self._settings, self._max_path_bytes)
         directories = get_parent_paths(names) | self.directories.keys()

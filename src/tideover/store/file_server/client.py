@@ -11,7 +11,14 @@ from urllib.parse import urlsplit
 import msgspec
 
 from tideover.errors import StoreError
-from tideover.store.base import Bytes, FileAttributes, GuardedFile, SharedUpload, UploadEndedError
+from tideover.store.base import (
+    Bytes,
+    FileAttributes,
+    GuardedFile,
+    SharedUpload,
+    SymbolicLink,
+    UploadEndedError,
+)
 from tideover.store.contents import Content, ObjectRange, get_item_size
 from tideover.store.file_server import commands
 from tideover.store.file_server.signature import ACCESS_KEY_ID, derive_secret_key
@@ -136,18 +143,34 @@ class FileServerStore(S3Store):
     ) -> list[bool]:
         if not self.can_read_ranges():
             return super().put_guarded_files(files, guard, output_id)
-        contents, is_passed = [file.content for file in files], False
-        batch_name = self._execute_command(commands.StageFiles(contents, output_id))
+        batch_name = self._stage_files([file.content for file in files], guard, output_id)
+        if batch_name is None:
+            return [False] * len(files)
+        items = [(file.key, file.attributes) for file in files]
+        return list(self._execute_command(commands.InstallFiles(batch_name, items)))
+
+    def has_links(self) -> bool:
+        return self.can_read_ranges()
+
+    def put_guarded_link(
+        self, key: str, link: SymbolicLink, guard: Callable[[], bool], output_id: str
+    ) -> bool:
+        name = self._stage_files([[]], guard, output_id)
+        return bool(name and self._execute_command(commands.InstallLink(name, key, link)))
+
+    def _stage_files(
+        self, contents: list[list[bytes | ObjectRange]], guard: Callable[[], bool], output_id: str
+    ) -> str | None:
+        """Return the name of the batch, or None unless `guard` passes after its creation."""
+        batch_name: str = self._execute_command(commands.StageFiles(contents, output_id))
+        is_passed = False
         try:
             is_passed = guard()
         finally:
             if not is_passed:
                 with suppress(StoreError):
-                    self._execute_command(commands.DiscardFiles(batch_name, len(files)))
-        if not is_passed:
-            return [False] * len(files)
-        items = [(file.key, file.attributes) for file in files]
-        return list(self._execute_command(commands.InstallFiles(batch_name, items)))
+                    self._execute_command(commands.DiscardFiles(batch_name, len(contents)))
+        return batch_name if is_passed else None
 
     def create_upload(
         self, key: str, byte_count: int, attributes: FileAttributes, output_id: str = ""
@@ -194,8 +217,9 @@ class FileServerStore(S3Store):
     def move_special_files(
         self, prefix: str, target_prefix: str, kept_links: Mapping[str, bytes] | None = None
     ) -> None:
-        assert not kept_links
-        self._send_command(MOVE_SPECIAL_FILES_KEY, (prefix, target_prefix))
+        # A server of an earlier release has no links, and accepts only two arguments.
+        arguments = (prefix, target_prefix, kept_links) if kept_links else (prefix, target_prefix)
+        self._send_command(MOVE_SPECIAL_FILES_KEY, arguments)
 
     def _send_command(self, key: str, arguments: object) -> None:
         """A server of an earlier release rejects `key`, and the output does without the command."""

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from tideover.store.base import FileAttributes, SharedUpload
+from tideover.store.base import FileAttributes, SharedUpload, SymbolicLink
 from tideover.store.contents import ObjectRange, get_item_size
 
 _MAX_SMALL_FILE_BYTES = 128 << 10
@@ -24,6 +24,14 @@ class InstallFiles(_Command, frozen=True):
 
     batch_name: str
     files: list[tuple[str, FileAttributes]]
+
+
+class InstallLink(_Command, frozen=True):
+    """`Store.put_guarded_link`. The batch has one empty file, whose deletion is the fence."""
+
+    batch_name: str
+    key: str
+    link: SymbolicLink
 
 
 class DiscardFiles(_Command, frozen=True):
@@ -65,6 +73,7 @@ class CompareContents(_Command, frozen=True):
 Command = (
     StageFiles
     | InstallFiles
+    | InstallLink
     | DiscardFiles
     | CreateUpload
     | WriteRange

@@ -9,7 +9,7 @@ import time
 import uuid
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import AbstractAsyncContextManager, ExitStack, nullcontext, suppress
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from email.utils import formatdate
@@ -25,11 +25,12 @@ from aiohttp import web
 
 from tideover.errors import ConfigurationError, StoreError
 from tideover.store.base import StoreFullError
-from tideover.store.commit_log import LOG_PREFIX
+from tideover.store.commit_log import JOB_KEY, LOG_PREFIX
 from tideover.store.contents import InvalidSourceError
 from tideover.store.directory import DirectoryStore, MissingRootError, get_file_identity
 from tideover.store.file_server.affinity import CoreBinding
-from tideover.store.file_server.commands import is_bulk_command
+from tideover.store.file_server.commands import InstallLink, is_bulk_command
+from tideover.store.file_server.link_lock import may_reach_link
 from tideover.store.file_server.replies import Reply, ReplyLog
 from tideover.store.file_server.signature import NONCE_HEADER, AuthenticationError, verify_signature
 from tideover.store.file_server.storage import (
@@ -58,6 +59,7 @@ _BODY_TIMEOUT_SECONDS = 120
 _SEND_TIMEOUT_SECONDS = 600
 _MAX_DOCUMENT_SIZE = 128 * MAX_PART_COUNT
 _DISK_BLOCK_SIZE = 1 << 20
+_COPY_HEADER = "x-amz-copy-source"
 _COMMANDS = {
     DELETE_OBJECTS_KEY: Bucket.delete_objects,
     MOVE_SPECIAL_FILES_KEY: Bucket.move_special_files,
@@ -106,6 +108,7 @@ class RequestHandler:
         self._is_small = True
         self._signature = ""
         self._pending_check: Callable[[], None] | None = None
+        self._hold_lock: Callable[[], AbstractAsyncContextManager[None]] = nullcontext
         self._streamed_response: web.StreamResponse | None = None
 
     async def respond(self) -> web.StreamResponse:
@@ -169,6 +172,7 @@ class RequestHandler:
             assert isinstance(response, web.Response)
             body, headers = response.text or "", dict(response.headers)
             reply = Reply(self._signature, time.time(), response.status, headers, body)
+            self._hold_lock = nullcontext
             with suppress(OSError):  # The write has succeeded, and a full disk must allow deletes.
                 await self._run(partial(self._state.replies.add_reply, reply))
 
@@ -190,6 +194,12 @@ class RequestHandler:
             await self._run(bucket.create_root)
             return web.Response(headers={"ETag": '"0"'})
         self._pending_check = bucket.check_root
+        uses_other_keys = key in (*_COMMANDS, GUARDED_COMMAND_KEY, JOB_KEY)
+        uses_other_keys |= _COPY_HEADER in request.headers
+        if key == MOVE_SPECIAL_FILES_KEY:
+            self._hold_lock = bucket.link_lock.hold_exclusive
+        elif uses_other_keys or may_reach_link(key or request.query.get("prefix", "")):
+            self._hold_lock = bucket.link_lock.hold_shared
 
         match request.method:
             case "GET" if not key and request.query.get("list-type") == "2":
@@ -203,11 +213,13 @@ class RequestHandler:
             case "PUT" if key == GUARDED_COMMAND_KEY:
                 command, state = decode_command(await self._receive_document()), self._state
                 executor = state.copy_executor if is_bulk_command(command) else state.batch_executor
+                if isinstance(command, InstallLink):
+                    self._hold_lock = bucket.link_lock.hold_exclusive
                 result = await self._run(partial(bucket.execute_command, command), executor)
                 return web.Response(headers={"ETag": msgspec.json.encode([result]).decode()})
             case "PUT" if "uploadId" in request.query:
                 return await self._put_part(self._get_upload(bucket, key))
-            case "PUT" if "x-amz-copy-source" in request.headers:
+            case "PUT" if _COPY_HEADER in request.headers:
                 return await self._copy_object(bucket, job_name, key)
             case "PUT" if "If-Match" not in request.headers:
                 return await self._put_object(bucket, key)
@@ -308,7 +320,7 @@ class RequestHandler:
             return bucket.install_file(file.path, key, is_exclusive=is_exclusive)
 
     async def _copy_object(self, bucket: Bucket, job_name: str, key: str) -> web.Response:
-        source_job_name, source_key = _split_path(self._request.headers["x-amz-copy-source"])
+        source_job_name, source_key = _split_path(self._request.headers[_COPY_HEADER])
         if source_job_name != job_name:
             raise RequestError(501, "NotImplemented", "a copy must stay within one job")
         await self._run(lambda: bucket.copy_object(source_key, key))
@@ -425,13 +437,14 @@ class RequestHandler:
 
         if executor is None:
             executor = self._state.small_executor if self._is_small else self._state.bulk_executor
-        future = asyncio.get_running_loop().run_in_executor(executor, check_and_call)
-        try:
-            return await asyncio.shield(future)
-        except asyncio.CancelledError:
-            with suppress(Exception):
-                await future
-            raise
+        async with self._hold_lock():
+            future = asyncio.get_running_loop().run_in_executor(executor, check_and_call)
+            try:
+                return await asyncio.shield(future)
+            except asyncio.CancelledError:
+                with suppress(Exception):
+                    await future
+                raise
 
 
 def _has_priority(key: str, byte_count: int) -> bool:

@@ -15,12 +15,13 @@ from typing import TypeVar
 import msgspec
 
 from tideover.errors import ConfigurationError, CorruptDataError, StoreError
-from tideover.store.base import FileAttributes, UploadEndedError
+from tideover.store.base import FileAttributes, SymbolicLink, UploadEndedError
 from tideover.store.commit_log import JOB_KEY, CommitLog, fence_previous_job
 from tideover.store.contents import Content, ContentReader
 from tideover.store.deletions import delete_job_objects
 from tideover.store.directory import DirectoryStore
 from tideover.store.file_server import commands
+from tideover.store.file_server.link_lock import LinkLock
 from tideover.store.heartbeats import HEARTBEAT_PREFIX
 from tideover.store.keys import (
     STAGING_DIRECTORY_NAME,
@@ -28,7 +29,7 @@ from tideover.store.keys import (
     validate_job_name,
     validate_key,
 )
-from tideover.store.output_access import OUTPUT_DIRECTORY_NAME
+from tideover.store.output_access import OUTPUT_DIRECTORY_NAME, UNKNOWN_OUTPUT_DIRECTORY_NAME
 from tideover.store.s3_settings import ATTRIBUTES_SEPARATOR, PART_SIZE
 from tideover.store.staging import GUARDED_PREFIX, StagedFile, list_batch_names
 
@@ -57,6 +58,12 @@ class RequestError(Exception):
         self.code = code
 
 
+class _MoveArguments(msgspec.Struct, array_like=True):
+    prefix: str
+    target_prefix: str
+    kept_links: dict[str, bytes] = {}
+
+
 class Bucket:
     """A job's directory. The client's staged objects are the directory's staged files.
 
@@ -68,6 +75,7 @@ class Bucket:
         validate_job_name(job_name)
         self.store = DirectoryStore(directory / job_name)
         self._staging_store = DirectoryStore(self.store.staging_directory.path)
+        self.link_lock = LinkLock()
         self._unsynced_keys: dict[threading.Event, set[str]] = {}
         self._heartbeat_times: dict[str, float] = {}
 
@@ -156,7 +164,10 @@ class Bucket:
 
     def move_special_files(self, document: bytes) -> None:
         """Execute a write to `MOVE_SPECIAL_FILES_KEY`."""
-        self.store.move_special_files(*_decode_arguments(document, tuple[str, str]))
+        move = _decode_arguments(document, _MoveArguments)
+        if move.target_prefix != UNKNOWN_OUTPUT_DIRECTORY_NAME:  # `link_lock` covers no other.
+            raise InvalidKeyError(f"cannot move links to {move.target_prefix!r}")
+        self.store.move_special_files(move.prefix, move.target_prefix, move.kept_links)
 
     def execute_command(self, command: commands.Command) -> object:
         """Execute a write to `GUARDED_COMMAND_KEY`, and return its result."""
@@ -168,6 +179,8 @@ class Bucket:
                 _validate_staged_name(batch_name)
                 with self._track_write(*(key for key, _ in files)):
                     return store.install_files(batch_name, files)
+            case commands.InstallLink(batch_name, key, link):
+                return self._install_link(batch_name, key, link)
             case commands.DiscardFiles(batch_name, file_count):
                 _validate_staged_name(batch_name)
                 store.delete_incomplete_writes(list_batch_names(batch_name, file_count))
@@ -188,6 +201,20 @@ class Bucket:
             case commands.CompareContents(ranges):
                 reader = ContentReader(store.get)
                 return [self._has_content(reader, *item) for item in ranges]
+
+    def _install_link(self, batch_name: str, key: str, link: SymbolicLink) -> bool:
+        """After a fence that misses the consumed file, a successor waits for `link_lock`."""
+
+        def consume_staged_file() -> bool:
+            with suppress(FileNotFoundError):
+                (self._staging_store.root / list_batch_names(batch_name, 1)[0]).unlink()
+                return True
+            return False
+
+        _validate_staged_name(batch_name)
+        if not key.startswith(f"{OUTPUT_DIRECTORY_NAME}/") or b"\0" in link.target:
+            raise InvalidKeyError(f"cannot create the link {key!r} to {link.target!r}")
+        return self.store.put_guarded_link(key, link, consume_staged_file, "")
 
     def _has_content(self, reader: ContentReader, key: str, offset: int, content: Content) -> bool:
         if (file := self.open_object(key)) is None:
