@@ -59,4 +59,13 @@ The stops for the first two were tried: the filter reported every `writev` and e
 A filter for only the number of an appending descriptor would still slow down each C++ stream that appends, and each later file that gets that number. The server does see both cases when they occur,
 so it could delay its reply until the tracer has taken over the call. That needs a channel from the server to the tracer, and for the offset it adds a stop to most appends to a shared log. It is not built.
 
+For `..`, four designs without a stop were reasoned through, and none was built:
+
+| Design | Obstacle |
+|---|---|
+| The rename waits until each kernel that knows the directory has looked it up under its new parent, which moves its entry. | That move needs the kernel's rename mutex. Two nodes that rename at once each hold their own, and would wait for each other. |
+| The old parent's node id comes to mean the new parent. | A process whose working directory is the old parent, or a sibling, would go wrong instead. |
+| The job stops if another node has a working directory or a descriptor below the moved directory. | An ordinary program may move its run directory at the end, and never use `..`. |
+| The tracer reopens those working directories and descriptors before the rename returns. | This would be exact, and only such a rename would pay. But it must stop threads that may wait for the renamed entries, needs the channel above, and must keep shared offsets and locks. |
+
 `tests/filesystem/test_atomic_calls.py` has an expected failure for each.

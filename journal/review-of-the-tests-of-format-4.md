@@ -1,47 +1,38 @@
-# Review of the tests of format 4
+# Review of the tests that changed after `9ce8c3fc`
 
-By an independent tester (a language model), who wrote none of these tests. It covers every change
-to `tests/` and `benchmarks/` since `bba3f8ca`.
+A reviewer (a language model) who wrote none of the changes read every changed, moved or removed test, and ran the doubtful ones in their old form on the new code.
 
-## Changed tests
+## Loosened, and restored
 
-None was loosened. No fault test's limit, timing, workload or seed has changed.
+| Test | What it had lost |
+|---|---|
+| `test_parallel_output.py`, now `test_transfers_with_gaps_take_few_calls` | The bound for each range is stricter, but no test had the small case. `test_small_collective_transfer_with_gaps_takes_few_calls` has 200 calls for 4,000 ranges again, in a job. The old form wrote to a plain directory, which has no lists, and still makes 4,009 calls. In a job that is only `/dev/shm`. |
+| The two tests of a checkpoint in `test_message_memory.py` | They were unchanged, but `save()` without a callback no longer reads any payload. They now read all of it. |
+| `test_link_to_an_input_is_copied_or_named` | The directory store. It runs on all three. |
 
-| Test | Change | Verdict |
-| --- | --- | --- |
-| `simulation/invariants.py` | `check_risk` has no exception for obstacles. A cut must also agree on file lines. | Stricter. |
-| `simulation/ranks.py`, `rank_links.py` | A file server; `connect` is split from `send`. | The same model without `has_shared_files`, which only new seeds and tests set. |
-| `simulation/test_scenarios.py` | Cut-off holders exit instead of waiting for the end of the isolation. | The old test asserted CORE-206. It still forbids a revocation and an exit before the store commit. |
-| `protocol/scripted_job.py`, `test_races.py` | A parameter `stage`, and a renamed field. | As strict. |
-| `supervisor/test_blocked_calls.py` | A stub says whether an alarm is armed. | Weaker alone, but the tracer now knows that, and `test_deadlock_diagnosis.py` checks it on real jobs. |
-| `faults/test_warned_holders.py` | It warns two mutual partners, not the holders of group 0. | The same assertions. It now also prefers a pair without a third piece. |
-| `end_to_end/test_finish.py` | A linked `output/` causes the error. | As strict. The clash of names is no error any longer. |
-| `test_remote_stores.py`, `file_storage/test_publication.py` | Long and clashing names are published. | They asserted bugs, and now check the contents. |
-| `end_to_end/test_temporary_files.py` | `MPLCONFIGDIR` is no longer discarded. | It asserted a loss. `test_private_directories.py` requires those files. |
-| `test_commands.py`, `supervisor/test_parts.py`, `test_stream_pacing.py` | Lines keep their own ends. | Stricter: the bytes are exact. |
-| `image/test_refusals.py`, `cli/test_command_line.py` | High descriptors and `ulimit -n 256` work. | They asserted refusals. `test_descriptor_limits.py` runs such programs through faults. |
-| `test_import_faults.py`, `test_contents.py`, `test_rank_logs.py` | The other copy, or the disk, is removed first. | As strict, and the repair has its own cases. |
-| `file_storage/test_inputs.py`, `test_invalid_responses.py`, `test_preparation.py` | They follow new interfaces. | As strict. |
-| `cli/test_command_line.py`, `forwarding/test_released_images.py` | They omit `--shared-directory`. | A change of behaviour: `bba3f8ca` ignored the option, and it is now refused by name. Such a command line needs an edit. |
+All three pass without a change of the product.
+
+## As strict as before
+
+| Test | Old form | Why |
+|---|---|---|
+| `test_takeover_succeeds_during_a_large_append` | Passes | The append is twice as large, the takeover must end during the outage, and the bytes are compared. |
+| `test_wait_for_the_store_that_no_freeze_can_end...` | Kept | A page fault was added, since the append now ends. |
+| `...overdraft_is_bounded` | Kept | It has the old bound, and a second one for an outage. |
+| OPS-305's | | The refusal remains tested, for a file that an earlier step has closed. |
+| `test_half_sent_message_continues_at_its_offset` | Fails its precondition | A send now waits at offset 0. The new first message opens the window, and the assertions are the same. |
+| `test_published_file_never_goes_back` | Fails | It restored an older commit without a revocation, which no job does. |
+| `test_notice_to_most_nodes_during_the_final_output...` | Fails | Instances now last until the outcome, so its notice came after the publication. |
+| `test_every_routine_has_a_route_or_a_handler` | Fails | `MPI_Win_post` and `MPI_Win_start` need both, for images of format 3. The reviewer changed it to expect exactly those two. |
+| The slow node's move | Passes | It has a second duration. |
+| Hedging, the simulator's invariants and mutations | | Only additions. A revocation is excused only after the new fault `lost_chunk`. |
+| `signal_targets.c` | | Each old kind of signal has as many rounds or more. `flock` keeps the other thread stopping, since a write to `/dev/null` no longer does. |
+| `test_publication_requests.py`, `test_queries.py`, `test_private_directories.py`, `test_name_service.py`, `test_killed_launchers_lines.py` | | The same or larger workloads, with the same or tighter bounds. |
 
 ## New tests
 
-These could have failed by chance or on another machine, and are corrected:
+241 of them ran on two loaded cores, without a failure. None asserts a speed.
 
-- `test_takeover_succeeds_during_a_large_append`, a strict expected failure, would pass if the freeze
-  preceded the append. It now waits until the rank is blocked in `writev`.
-- `test_time_of_a_mapped_write_does_not_depend_on_its_write_back` has a strict expected failure,
-  which would pass after a write-back by the kernel. Five files must now pass.
-- `test_lost_work_directory_is_a_fault_of_the_node` removed a directory that the node was changing.
-- `test_counts_of_both_ends_are_exactly_the_payload` raced with a delayed ACK. The agent reads
-  `TCP_INFO` and `TIOCOUTQ` separately, so one sample can be too low while an ACK arrives.
-- `test_private_directories.py` needed a checkout outside `/tmp` and `/var/tmp`.
-- `test_fault_actions.py` skips without CPUID faulting, which `--fail-on-skip` now accepts as a
-  property of the hardware.
+The tests that replace engines every 20 to 50 ms barely advance under load: one made 2,139 cuts in 109 s, against a timeout of 240 s. Their interval now grows after 150 cuts, and that one takes 14 s under a similar load. Earlier tests keep their interval.
 
-No new test asserts a speed or needs nftables. The tests of signal races, lock cycles, epoch ends,
-MPI threads and file waits passed 264 runs, with 10 workers on 4 cores.
-
-Two risks remain. `test_deadlock_diagnosis.py` has failure timeouts of 3 s and 5 s, so a stall can
-cause a rollback, which its assertions allow. `test_warned_holders.py` finds no pair if hedges win
-in all three pairs.
+The kills of `test_early_loads.py` have about 3 s to hit the load. With a delay of 12 s they miss it, and the test still passes.

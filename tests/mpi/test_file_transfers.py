@@ -68,16 +68,8 @@ def test_random_views_in_the_handlers_of_a_released_image(tmp_path, monkeypatch)
 
     monkeypatch.setattr(control_plane, "create_tables", create_released_tables)
     command = [sys.executable, RANDOM_VIEWS, 7, 25]
-    assert (
-        len(
-            set(
-                run_ranks(
-                    command, 3, 2, cut_seconds=0.05, backs_off=True, working_directory=tmp_path
-                )
-            )
-        )
-        == 1
-    )
+    outputs = run_ranks(command, 3, 2, cut_seconds=0.05, backs_off=True, working_directory=tmp_path)
+    assert len(set(outputs)) == 1
 
 
 def test_random_views_through_takeovers_and_a_rollback(job):
