@@ -7,4 +7,4 @@ even on one node. The bytes were right, but a program that indexes its records w
 - Fix: The home recalls a file's write leases before it adds a holder or changes a name. A node that has the file open with `O_APPEND` refuses writes of lists and mailboxes, so the rank makes plain ones.
 - Tests: `test_new_descriptor_appends_after_leased_writes`, `test_link_does_not_shrink_the_size_for_an_append`, `test_offset_after_an_append_includes_lists_and_rows`
 - Cost: An `open` ends the leases of a file that others are writing, as `stat` does.
-- Remains: A descriptor that gets `O_APPEND` from `fcntl` can still miss its node's MPI-IO writes since the last `open` or `stat`.
+- Remains: A descriptor that gets `O_APPEND` from `fcntl` can still miss its node's MPI-IO writes since the last `open` or `stat`. The last test expects that failure.

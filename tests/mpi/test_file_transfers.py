@@ -237,9 +237,20 @@ def test_write_that_cannot_be_a_list(job, preparation):
     assert run_job(job, 2, 1, source) == ["True"] * 2
 
 
-def test_offset_after_an_append_includes_lists_and_rows(job):
-    source = """
-        descriptor = os.open("frame", os.O_WRONLY | os.O_APPEND)
+@pytest.mark.parametrize(
+    "open_flag",
+    [
+        os.O_APPEND,
+        pytest.param(
+            0, marks=pytest.mark.xfail(strict=True, reason="FILE-901: O_APPEND from fcntl")
+        ),
+    ],
+)
+def test_offset_after_an_append_includes_lists_and_rows(job, open_flag):
+    source = f"""
+        import fcntl
+        descriptor = os.open("frame", os.O_WRONLY | {open_flag})
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
         file.Write(values[:300])
         print(os.write(descriptor, b"x") and os.lseek(descriptor, 0, os.SEEK_CUR))
         for index in range(400, 500):
