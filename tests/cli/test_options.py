@@ -19,7 +19,7 @@ class Launched(BaseException):
 def invoke(monkeypatch):
     """Run `tideover run` up to the launch."""
 
-    def capture_settings(settings, observers):
+    def capture_settings(settings, observers, read_survey):
         raise Launched(settings)
 
     def run(arguments):

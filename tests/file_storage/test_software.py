@@ -160,3 +160,37 @@ def test_large_file_is_compared_by_content(machine):
     path.write_bytes(b"1" * (2 << 20))
     with pytest.raises(ConfigurationError, match=r"large\.so' was edited"):
         machine.join()
+
+
+def test_survey_in_a_subprocess_equals_the_own_walk(store, monkeypatch):
+    with software.start_survey(()) as read_survey, monkeypatch.context() as patch:
+        patch.setattr(software, "read_installation", None)
+        software.check_software(store, JOB_ID, (), False, read_survey)
+    software.check_software(store, JOB_ID, (), False)
+
+
+def test_survey_loses_only_the_files_at_hidden_paths(machine, store):
+    def check_survey(*hidden_paths):
+        installation = installers.read_installation()
+        files = dict(software._list_local_files(installation, set()))
+        survey = software.Software(installation.packages, files)
+        software.check_software(store, JOB_ID, map(str, hidden_paths), False, lambda: survey)
+
+    hidden_paths = machine.prefix / "cache", machine.prefix / "log", machine.prefix.parent
+    (machine.prefix / "cache").mkdir()
+    (machine.prefix / "cache/page").touch()
+    (machine.prefix / "log").touch()
+    check_survey(*hidden_paths)
+    (machine.prefix / "logger.py").touch()
+    with pytest.raises(ConfigurationError, match=r"in 1 packages or files:\n.*logger\.py"):
+        check_survey(*hidden_paths)
+
+
+def test_failed_survey_is_repeated_by_the_caller(machine, store, monkeypatch):
+    (machine.prefix / "local.py").write_text("value = 2")
+    monkeypatch.setattr(sys, "executable", shutil.which("false"))
+    with (
+        software.start_survey(()) as read_survey,
+        pytest.raises(ConfigurationError, match=r"local\.py' was edited"),
+    ):
+        software.check_software(store, JOB_ID, (), False, read_survey)

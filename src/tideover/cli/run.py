@@ -1,5 +1,6 @@
 """`tideover run`."""
 
+import contextlib
 import os
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -18,6 +19,7 @@ from tideover.cli.options import (
 from tideover.cli.resume_command import format_resume_command
 from tideover.errors import StoreError
 from tideover.support import units
+from tideover.support.checks import Check
 from tideover.support.console import print_message
 
 if TYPE_CHECKING:
@@ -65,30 +67,36 @@ def run_program(
     ] = False,
 ) -> None:
     """Run a job on a cluster of processes on this machine. The same command resumes it."""
-    from msgspec.structs import replace
+    from tideover.agent.files.software import start_survey
 
-    from tideover.agent.startup.upgrade import describe_revert
-    from tideover.cli.detachment import detach_launcher
-    from tideover.cli.summary_file import check_summary_file, write_summary_file
-    from tideover.launcher.launcher import run_job
-    from tideover.store.evidence import print_evidence_location
-    from tideover.store.output_access import has_output
-    from tideover.store.temporary_files import report_temporary_files
+    # The survey takes as long as the imports. A detached launcher would not be its parent.
+    has_survey = not is_detached and Check.SOFTWARE not in (options.ignored_checks or ())
+    store_path = os.path.realpath(options.store)
+    with start_survey([store_path]) if has_survey else contextlib.nullcontext() as read_survey:
+        from msgspec.structs import replace
 
-    check_summary_file(options.summary)
-    settings = create_cluster_settings(
-        options,
-        failure_domain_count=failure_domains,
-        boot_delay_seconds=boot_delay,
-        link_bytes_per_second=link_bandwidth,
-        store_bytes_per_second=store_bandwidth,
-        trace_file=faults,
-        time_scale=time_scale,
-    )
-    resume_command = format_resume_command(len(options.command))
-    observers = [detach_launcher(settings.node.job_name)] if is_detached else []
-    settings = replace(settings, node=replace(settings.node, resume_command=resume_command))
-    result = run_job(settings, observers)
+        from tideover.agent.startup.upgrade import describe_revert
+        from tideover.cli.detachment import detach_launcher
+        from tideover.cli.summary_file import check_summary_file, write_summary_file
+        from tideover.launcher.launcher import run_job
+        from tideover.store.evidence import print_evidence_location
+        from tideover.store.output_access import has_output
+        from tideover.store.temporary_files import report_temporary_files
+
+        check_summary_file(options.summary)
+        settings = create_cluster_settings(
+            options,
+            failure_domain_count=failure_domains,
+            boot_delay_seconds=boot_delay,
+            link_bytes_per_second=link_bandwidth,
+            store_bytes_per_second=store_bandwidth,
+            trace_file=faults,
+            time_scale=time_scale,
+        )
+        resume_command = format_resume_command(len(options.command))
+        observers = [detach_launcher(settings.node.job_name)] if is_detached else []
+        settings = replace(settings, node=replace(settings.node, resume_command=resume_command))
+        result = run_job(settings, observers, read_survey=read_survey)
     node, outcome = settings.node, result.outcome
     print_evidence_location(outcome, result.store, node.job_location)
     output_location = os.path.join(node.store_location, node.job_name, "output")

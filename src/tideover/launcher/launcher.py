@@ -14,6 +14,7 @@ import uvloop
 from msgspec.structs import replace
 
 from tideover.admin.client import JobClient
+from tideover.agent.files.software import ReadSurvey
 from tideover.agent.logs.descriptions import describe_progress
 from tideover.agent.logs.line_printer import LinePrinter
 from tideover.agent.logs.log_recorder import LogRecorder
@@ -72,6 +73,7 @@ def run_job(
     observers: Sequence[Observer] = (),
     output_descriptor: int = 1,
     describe_status: Callable[[JobStatus], str] = describe_progress,
+    read_survey: ReadSurvey | None = None,
 ) -> RunResult:
     """Start or resume the job, and return when it has ended and no node is left."""
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -86,7 +88,7 @@ def run_job(
         stack.callback(fork_server.discard_if_unused)
         cpu_features = settings.node.cpu_features or probe_cpu_features(settings.node.cpu_level)
         settings = replace(settings, node=replace(settings.node, cpu_features=cpu_features))
-        store, tail = prepare_job(settings, lock)
+        store, tail = prepare_job(settings, lock, read_survey)
         start_time = time.time()
         if tail.outcome and tail.outcome.state == "finished":
             return RunResult(tail.outcome, store, start_time, was_finished=True)

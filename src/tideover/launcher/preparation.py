@@ -6,6 +6,7 @@ import time
 from tideover.admin.liveness import POLL_SECONDS, RESUME_SILENCE_SECONDS, is_job_running
 from tideover.admin.operations import ABANDONED_RUN_OUTCOME
 from tideover.agent.files.copied_store import record_store_copy
+from tideover.agent.files.software import ReadSurvey
 from tideover.agent.settings import NodeSettings
 from tideover.agent.startup.finished_job import check_finished_job
 from tideover.agent.startup.format_version import raise_format_version
@@ -27,7 +28,9 @@ from tideover.store.output_access import share_output
 from tideover.store.rank_logs import Marker, RankLogWriter
 
 
-def prepare_job(settings: ClusterSettings, lock: JobLock | None = None) -> tuple[Store, Record]:
+def prepare_job(
+    settings: ClusterSettings, lock: JobLock | None = None, read_survey: ReadSurvey | None = None
+) -> tuple[Store, Record]:
     """Register or resume the job, and return its store and the tail of its commit log.
 
     With `lock`, also take the job's lease. Every refusal comes before the job's state changes.
@@ -51,7 +54,7 @@ def prepare_job(settings: ClusterSettings, lock: JobLock | None = None) -> tuple
         else:
             discard_job(store, previous_log, lock)
     proposed = upgrade_job(store, proposed, node, lease_seconds=0)
-    job = raise_format_version(store, register_job(store, proposed, node), node.token)
+    job = raise_format_version(store, register_job(store, proposed, node, read_survey), node.token)
     if lock:
         lock.hold_lease(store)
     share_output(store, node.output_umask)

@@ -6,8 +6,10 @@ The installers' databases describe most files. The others were edited or added b
 
 import contextlib
 import itertools
+import json
 import os
 import resource
+import subprocess
 import sys
 import time
 import zlib
@@ -27,7 +29,7 @@ from tideover.filesystem.content.stored_records import (
     read_or_create_record,
     read_record,
 )
-from tideover.sandbox.settings import SPECIAL_DIRECTORIES, list_read_only_directories
+from tideover.sandbox.settings import SPECIAL_DIRECTORIES, is_below_any, list_read_only_directories
 from tideover.store.base import Store
 from tideover.support.checks import Check
 
@@ -71,12 +73,52 @@ class Software(msgspec.Struct):
     files: dict[bytes, LocalFile]
 
 
-def check_software(store: Store, job_id: str, hidden_paths: Iterable[str], is_new: bool) -> None:
+# Returns the software without digests, or None after a failure. It can be called once.
+ReadSurvey = Callable[[], Software | None]
+
+
+@contextlib.contextmanager
+def start_survey(hidden_paths: Iterable[str]) -> Iterator[ReadSurvey]:
+    """List this machine's software in a subprocess, while the caller prepares its job."""
+    arguments = json.dumps([sys.path, list(hidden_paths)])
+    with subprocess.Popen(
+        [sys.executable, "-P", "-m", __name__, arguments],
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.DEVNULL,
+    ) as process:
+
+        def read_survey() -> Software | None:
+            with contextlib.suppress(msgspec.DecodeError):  # The caller repeats a failed survey.
+                return msgspec.msgpack.decode(process.communicate()[0], type=Software)
+            return None
+
+        try:
+            yield read_survey
+        finally:
+            process.kill()
+
+
+def check_software(
+    store: Store,
+    job_id: str,
+    hidden_paths: Iterable[str],
+    is_new: bool,
+    read_survey: ReadSurvey | None = None,
+) -> None:
     """Raise `ConfigurationError` unless this machine has the software of the first caller.
 
     If the job `is_new`, it has saved nothing, and this machine's software replaces the record.
     """
-    installation, key = read_installation(), f"{get_record_prefix(job_id)}/software"
+    key, skipped_paths = f"{get_record_prefix(job_id)}/software", _SKIPPED_PATHS.union(hidden_paths)
+    if survey := read_survey and read_survey():
+        packages, local_files = survey.packages, _omit_files(survey.files, skipped_paths)
+    else:
+        installation = read_installation()
+        packages, local_files = (
+            installation.packages,
+            _list_local_files(installation, skipped_paths),
+        )
     files: dict[bytes, LocalFile] = {}
     executor = ThreadPoolExecutor(THREAD_COUNT)
     digests: dict[bytes, Future[bytes]] = {}
@@ -99,12 +141,12 @@ def check_software(store: Store, job_id: str, hidden_paths: Iterable[str], is_ne
                 if record := read_record(store, key):
                     return msgspec.msgpack.decode(record, type=bytes)
                 poll_time = time.monotonic() + RECORD_POLL_SECONDS
-        return zlib.compress(msgspec.msgpack.encode(Software(installation.packages, files)), 1)
+        return zlib.compress(msgspec.msgpack.encode(Software(packages, files)), 1)
 
     # A node that may create the record hashes the large files during the walk.
     remaining_bytes = HASHED_LIMITS[0] if is_new or store.get_size(key) is None else 0
     try:
-        for path, file in _list_local_files(installation, _SKIPPED_PATHS.union(hidden_paths)):
+        for path, file in local_files:
             files[path] = file
             if _MIN_THREADED_BYTES <= file.size <= remaining_bytes:
                 remaining_bytes -= file.size
@@ -115,9 +157,7 @@ def check_software(store: Store, job_id: str, hidden_paths: Iterable[str], is_ne
     finally:
         executor.shutdown(cancel_futures=True)
     first = msgspec.msgpack.decode(zlib.decompress(data), type=Software)
-    differences = _compare_packages(first.packages, installation.packages) or _compare_files(
-        first.files, files
-    )
+    differences = _compare_packages(first.packages, packages) or _compare_files(first.files, files)
     if differences:
         raise ConfigurationError(
             f"this machine differs from the job's first one in {len(differences)} packages or "
@@ -199,6 +239,19 @@ def _list_local_files(
         yield os.fsencode(path), LocalFile(-1, 0)
 
 
+def _omit_files(
+    files: Mapping[bytes, LocalFile], skipped_paths: set[str]
+) -> Iterator[tuple[bytes, LocalFile]]:
+    """Yield what `_list_local_files` yields with further `skipped_paths`."""
+    directories = list_read_only_directories()
+    prefixes = tuple(
+        os.fsencode(f"{path}/") for path in skipped_paths if is_below_any(path, directories)
+    )
+    for path, file in files.items():
+        if file.size < 0 or not (path + b"/").startswith(prefixes):
+            yield path, file
+
+
 def _map_reads(
     function: Callable[[Item], Result], pending: list[Item]
 ) -> Iterator[tuple[Item, Result]]:
@@ -240,3 +293,14 @@ def _compute_digest(path: bytes) -> bytes:
     except OSError:
         return b""
     return digest.digest()
+
+
+def _write_survey(import_paths: list[str], hidden_paths: list[str]) -> None:
+    sys.path[:] = import_paths
+    installation = read_installation()
+    files = dict(_list_local_files(installation, _SKIPPED_PATHS.union(hidden_paths)))
+    sys.stdout.buffer.write(msgspec.msgpack.encode(Software(installation.packages, files)))
+
+
+if __name__ == "__main__":
+    _write_survey(*json.loads(sys.argv[1]))

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from tideover.agent.files.software import check_software
+from tideover.agent.files.software import ReadSurvey, check_software
 from tideover.agent.settings import NodeSettings
 from tideover.agent.startup.cpu_features import (
     INSTRUCTION_SET_KEY,
@@ -77,7 +77,10 @@ def _hash_stdin(path: str | None) -> str | None:
 
 @refuse_rejected_requests()
 def register_job(
-    store: Store, proposed: JobDescription, settings: NodeSettings | None = None
+    store: Store,
+    proposed: JobDescription,
+    settings: NodeSettings | None = None,
+    read_survey: ReadSurvey | None = None,
 ) -> JobDescription:
     """Create record 0 from `proposed` if it is absent, and return the job's description.
 
@@ -120,7 +123,8 @@ def register_job(
         differences = describe_differences(identity, proposed.identity)
     check_equal_jobs(job, proposed, differences, is_extensible=lambda: _has_readable_commit(log))
     if settings and Check.SOFTWARE not in settings.ignored_checks and not settings.is_local_node:
-        check_software(store, job.job_id, settings.hidden_paths, bool(tail and is_correctable))
+        is_new = bool(tail and is_correctable)
+        check_software(store, job.job_id, settings.hidden_paths, is_new, read_survey)
     if tail and is_correctable:  # A correction need not change the identity.
         logs = RankLogWriter(store, job.job_id)
         logs.add(Marker(time.time(), f"{RERUN_MARKER_PREFIX}{tail.index}"))
