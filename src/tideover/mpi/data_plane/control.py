@@ -4,13 +4,13 @@ Every message has four words. The two sockets are separate so that no notice is 
 supervisor changes the arena.
 """
 
-from errno import ECONNRESET, EINTR, EMFILE
+from errno import EAGAIN, ECONNRESET, EINTR, EMFILE
 from fcntl import F_DUPFD_CLOEXEC
 from mmap import MADV_DONTDUMP, MADV_DONTFORK, MAP_SHARED, PROT_READ, PROT_WRITE
 from os import EFD_CLOEXEC, EFD_NONBLOCK
 from resource import RLIMIT_NOFILE
 from select import EPOLL_CLOEXEC
-from socket import MSG_CMSG_CLOEXEC, MSG_NOSIGNAL
+from socket import MSG_CMSG_CLOEXEC, MSG_DONTWAIT, MSG_NOSIGNAL
 
 from tideover.mpi.data_plane.constants import (
     ATTACH_REQUEST,
@@ -51,6 +51,7 @@ _SOCKET_MESSAGE_SIZE = get_size(SocketMessage)
 # A `struct cmsghdr` with one descriptor, which is its fifth 32-bit word.
 _RIGHTS_SIZE, _DESCRIPTOR_INDEX = 24, 4
 _SEND_FLAGS, _RECEIVE_FLAGS = int(MSG_NOSIGNAL), int(MSG_CMSG_CLOEXEC)
+_NONBLOCKING_SEND_FLAGS = int(MSG_NOSIGNAL | MSG_DONTWAIT)
 _MAP_FIXED = 0x10
 
 
@@ -58,8 +59,10 @@ _MAP_FIXED = 0x10
 def send_report(plane: Plane, kind: int, argument: int) -> None:
     words = Int64Array(allocate_on_stack(MESSAGE_SIZE))
     words[0], words[1], words[2], words[3] = kind, argument, 0, 0
-    while libc.send(plane.control_descriptor, words, MESSAGE_SIZE, _SEND_FLAGS) < 0:
-        if libc.get_errno() != EINTR:
+    flags = _NONBLOCKING_SEND_FLAGS  # In a process with threads, the tracer stops a blocking one.
+    while libc.send(plane.control_descriptor, words, MESSAGE_SIZE, flags) < 0:
+        flags = _SEND_FLAGS
+        if libc.get_errno() != EINTR and libc.get_errno() != EAGAIN:
             libc.abort_with_error(plane.failure_message, libc.get_errno())
 
 
