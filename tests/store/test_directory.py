@@ -67,6 +67,20 @@ def test_batch_syncs_each_file_at_once_and_each_directory_on_exit(store, system_
     assert system_calls[4:] == [("fsync", f"{store.root}/a"), ("fsync", str(store.root))]
 
 
+def test_common_parent_of_several_directories_is_synced_once(store, system_calls):
+    keys = ["a/b/1", "a/c/2", "a/c/d/3"]
+    expected = [f"{store.root}{suffix}" for suffix in ["", "/a", "/a/b", "/a/c", "/a/c/d"]]
+    with store.batch_writes() as batch:
+        for key in keys:
+            batch.put(key, b"1")
+        system_calls.clear()
+    assert sorted(path for _, path in system_calls) == expected
+    system_calls.clear()
+    store.sync_keys([])
+    store.sync_keys(keys)
+    assert sorted(path for _, path in system_calls) == expected
+
+
 def test_create_syncs_an_existing_object(store, system_calls):
     (store.root / "log").mkdir()
     (store.root / "log/0").write_bytes(b"first")

@@ -320,8 +320,7 @@ class DirectoryStore(Store):
                 for path in {item for leaf in paths for item in self._get_ancestors(leaf)}:
                     if path.is_relative_to(output_path):
                         apply_umask(path, umask)
-            for directory in {path.parent for path in directories}:
-                self._sync_directories(directory)
+            self._sync_directories(*{path.parent for path in directories})
 
     def move_special_files(
         self, prefix: str, target_prefix: str, kept_links: Mapping[str, bytes] | None = None
@@ -345,14 +344,12 @@ class DirectoryStore(Store):
         batch = _BatchStore(self)
         yield batch
         with translate_os_errors("write", self.root):
-            for directory in batch.changed_directories:
-                self._sync_directories(directory)
+            self._sync_directories(*batch.changed_directories)
 
     def sync_keys(self, keys: Iterable[str]) -> None:
         with translate_os_errors("sync", self.root):
             try:
-                for directory in {(self.root / key).parent for key in keys}:
-                    self._sync_directories(directory)
+                self._sync_directories(*{(self.root / key).parent for key in keys})
             except OSError as error:
                 if error.errno not in _READ_ONLY_ERRNOS:
                     raise
@@ -597,12 +594,14 @@ class DirectoryStore(Store):
             f"cannot write {path}: its directory was missing in {_MAX_ATTEMPT_COUNT} attempts"
         )
 
-    def _sync_directories(self, directory: Path) -> None:
+    def _sync_directories(self, *directories: Path) -> None:
         # Every level is synced: another writer may have created one and not synced it yet.
-        for ancestor in self._get_ancestors(directory):
+        ancestors = {item for directory in directories for item in self._get_ancestors(directory)}
+        for ancestor in sorted(ancestors, key=lambda path: -len(path.parts)):
             with suppress(*_ABSENT_ERRORS):
                 sync_path(ancestor)
-        sync_path(self.root)
+        if directories:
+            sync_path(self.root)
 
     def _delete_keys(self, keys: Sequence[str], delete_file: Callable[[Path], None]) -> None:
         for key in keys:
@@ -652,8 +651,8 @@ class _BatchStore(DirectoryStore):
         self.root, self.staging_directory = store.root, store.staging_directory
         self.changed_directories: set[Path] = set()
 
-    def _sync_directories(self, directory: Path) -> None:
-        self.changed_directories.add(directory)
+    def _sync_directories(self, *directories: Path) -> None:
+        self.changed_directories.update(directories)
 
 
 def get_file_identity(file: FileIO) -> str:
