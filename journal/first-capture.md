@@ -16,6 +16,8 @@ On 64 machines the first whole capture froze the ranks for 10.9 s, 40 times its 
 - Once its ranks have stopped growing, an agent allocates the slots of their whole capture, within the cache's budget. The capture would take the same memory a moment later.
 - While it does so for ranks that have doubled, it reports that. A periodic cut waits for such nodes for up to 30 s, within `--max-loss`, and is due as soon as they are ready. Notices and requests do not wait.
 - A fetch waits for the node's own capture.
+- ROMS's arrays are only initialized at that cut: its bundles had 0.2 GB, and 2 GB after the first step. The run on 64 machines planned a notice with a tenth of the real cost.
+  A departing node therefore counts its whole resident memory while the newest commit is the first after a doubling and has less than a quarter of it.
 
 A further phase of the cut was not chosen: it would add a round to every checkpoint, and its time would count as the commit's latency.
 

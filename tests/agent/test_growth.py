@@ -32,3 +32,14 @@ def test_small_growth_and_pages_of_zeros_leave_the_measurement(monkeypatch):
 @pytest.mark.parametrize(("link_cap", "expected_seconds"), [(None, 8), (10**7, 100)])
 def test_rate_of_a_small_bundle_is_not_extrapolated(monkeypatch, link_cap, expected_seconds):
     assert extrapolate(monkeypatch, [0, 0, GB], 0.5, 10**6, link_cap) == (expected_seconds, True)
+
+
+def test_initialized_arrays_count_until_a_later_capture_is_as_small(monkeypatch):
+    """ROMS has 0.2 GB of distinct pages before its first step, and 2 GB after it."""
+    monkeypatch.setattr(growth, "read_rank_bytes", lambda: 3 * GB)
+    meter, costs, results = growth.GrowthMeter(None), Measurements(transfer_seconds=0.2), []
+    for checkpoint_id in ("first", "second"):
+        asyncio.run(meter.note_capture(checkpoint_id, ("first",)))
+        result = meter.extrapolate_costs(costs, checkpoint_id, GB // 5, 3 * GB, GB)
+        results.append((result.transfer_seconds, result.has_grown))
+    assert results == [(3, True), (0.2, False)]

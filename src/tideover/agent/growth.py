@@ -11,6 +11,8 @@ from tideover.support.tasks import run_in_thread
 # The safety margin covers a growth of less than this share, or of less than this transfer time.
 MIN_GROWTH_SHARE = 0.25
 MIN_GROWTH_SECONDS = 1.0
+# A smaller bundle, as a share of the ranks' memory, has arrays that are only initialized.
+MIN_FILLED_SHARE = 0.25
 # A smaller transfer measures mostly latency, so its link is assumed to have at least this rate.
 MIN_MEASURED_BYTES = 32 << 20
 PRIOR_BYTES_PER_SECOND = 125e6
@@ -22,16 +24,22 @@ def read_rank_bytes() -> int:
 
 
 class GrowthMeter:
-    """Compares resident sizes only with each other, since a bundle omits the pages of zeros."""
+    """Compares resident sizes with each other, since a bundle omits zero and repeated pages.
+
+    The first capture after an allocation is the exception: the steps may yet fill those pages.
+    """
 
     def __init__(self, link_bytes_per_second: float | None) -> None:
         self._max_bytes_per_second = link_bytes_per_second or math.inf
         self._captured_bytes: dict[str, int] = {}  # By checkpoint id.
         self._loaded_bytes = 0
+        self._first_capture_id = ""  # The first after the ranks have last doubled.
 
     async def note_capture(self, checkpoint_id: str, retained_ids: tuple[str, ...]) -> None:
         """Record the ranks' size, and forget it for the checkpoints that are not retained."""
         byte_count = await run_in_thread(read_rank_bytes)
+        if byte_count > 2 * max(self._captured_bytes.values(), default=self._loaded_bytes):
+            self._first_capture_id = checkpoint_id
         sizes = self._captured_bytes.items()
         self._captured_bytes = {key: size for key, size in sizes if key in retained_ids}
         self._captured_bytes[checkpoint_id] = byte_count
@@ -50,6 +58,9 @@ class GrowthMeter:
     ) -> Measurements:
         """Return `costs` for `rank_bytes`. `bundle_bytes` is that of the newest commit."""
         committed_bytes = self._captured_bytes.get(committed_id, self._loaded_bytes)
+        is_unfilled = bundle_bytes < MIN_FILLED_SHARE * committed_bytes
+        if is_unfilled and committed_id == self._first_capture_id:
+            committed_bytes = bundle_bytes
         if costs.transfer_seconds * bytes_per_second < MIN_MEASURED_BYTES:
             bytes_per_second = max(bytes_per_second, PRIOR_BYTES_PER_SECOND)
         bytes_per_second = min(bytes_per_second, self._max_bytes_per_second)
