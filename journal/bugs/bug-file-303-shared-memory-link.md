@@ -5,6 +5,7 @@
 - **Cause:** Each named entry of the host's `/dev/shm` became a link in the ranks' tmpfs.
 - **Fix:** A tree without files, as a job script creates it, is created in the tmpfs. Any other tree, and a named file, is a bind mount of the file server's version.
   An image has it as a directory entry whose file is the server's. The tracer completes the removal and the rename of such a mount point (`tracing/shared_memory_mounts.py`).
+- **Second fix:** A host's empty directory whose name was not UTF-8 failed every job, since the settings had it as text. They now have bytes (`test_names_in_shared_memory_need_not_be_utf8`).
 - **Rejected:** Copies would put files that the program never reads into every image, among them the secrets that inherited variables name. A link for each file would hide the inputs
   from `find -type f`. With all of `/dev/shm` on the file server, the kernel would throttle writes to shared arrays. An overlay needs Linux 6.6 for attributes on tmpfs.
 - **Limit:** `RENAME_EXCHANGE` of a mount point fails with `EBUSY`, and a rename or a hard link between such a tree and the tmpfs with `EXDEV`.

@@ -209,3 +209,15 @@ def test_link_to_a_replaced_input_is_not_published_from_the_host(job):
     job.finish()
     assert job.read_output() == {"kept": b"unchanged"}
     assert "removed" in launcher.stderr
+
+
+def test_names_in_shared_memory_need_not_be_utf8(job):
+    """Only the job's own mount namespace has these entries."""
+    script = r"""
+        mount -t tmpfs tmpfs /dev/shm; name=/dev/shm/$(printf '\377')
+        mkdir -p $name.empty/inner $name.full; touch $name.full/file $name.file; exec "$@"
+    """
+    prefix = ("unshare", "--mount", *["--map-root-user"] * bool(os.getuid()), "sh", "-ec", script)
+    job.start(*OPTIONS, "sh", "-c", "ls -d /dev/shm/*/* >result", prefix=(*prefix, "sh"))
+    job.finish()
+    assert job.read_output() == {"result": b"/dev/shm/\xff.empty/inner\n/dev/shm/\xff.full/file\n"}

@@ -34,7 +34,7 @@ class FileServerSettings(msgspec.Struct, frozen=True, kw_only=True):
     private_directories: tuple[str, ...] = ()
     cache_directories: tuple[str, ...] = ()  # The private ones that are not stored at the finish.
     shared_memory_directories: tuple[str, ...] = ()  # Those in /dev/shm that a variable names.
-    empty_directories: tuple[str, ...] = ()  # Those of the trees in /dev/shm that have no file.
+    empty_directories: tuple[bytes, ...] = ()  # Those of the trees in /dev/shm that have no file.
     read_only_directories: tuple[str, ...] = ()  # Includes every mount point of the sandbox.
     hidden_paths: tuple[str, ...] = ()
     home_directory: str | None = None

@@ -3,11 +3,12 @@
 import os
 import re
 import shutil
+from collections import defaultdict
 from collections.abc import Iterable
 from pathlib import Path
 
 from tideover.filesystem.settings import SHARED_MEMORY_DIRECTORY, FileServerSettings
-from tideover.sandbox.settings import RUNTIME_DIRECTORY, is_below_any
+from tideover.sandbox.settings import RUNTIME_DIRECTORY
 from tideover.tracing.shared_memory_mounts import (
     create_mount_point,
     list_own_entries,
@@ -30,16 +31,18 @@ def link_host_entries(settings: FileServerSettings, texts: Iterable[str]) -> Non
     names = {name for text in (*texts, *directories) for name in _ENTRY_NAME.findall(text)}
     with os.scandir(settings.uncovered_root + SHARED_MEMORY_DIRECTORY) as iterator:
         entries = list(iterator)
+    empty_trees = defaultdict(list)
+    for item in map(os.fsdecode, settings.empty_directories):
+        empty_trees[Path(item).relative_to(SHARED_MEMORY_DIRECTORY).parts[0]].append(item)
     for entry in entries:
         path, is_named = os.path.join(SHARED_MEMORY_DIRECTORY, entry.name), entry.name in names
         if entry.is_symlink() or not (is_named or entry.is_dir()):
             os.symlink(entry.path, path)
         elif is_named and list_empty_tree(entry.path):
             shutil.copytree(entry.path, path)
-        elif not is_named and path in settings.empty_directories:
-            for item in settings.empty_directories:
-                if is_below_any(item, {path}):
-                    os.mkdir(item)
+        elif not is_named and entry.name in empty_trees:
+            for item in empty_trees[entry.name]:
+                os.mkdir(item)
         else:
             create_mount_point(os.fsencode(entry.path), os.fsencode(path))
             mount_entry(os.fsencode(entry.path), os.fsencode(path))

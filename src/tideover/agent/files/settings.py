@@ -49,14 +49,14 @@ def _find_linked_directories(
     }
 
 
-def _list_empty_directories() -> tuple[str, ...]:
+def _list_empty_directories() -> tuple[bytes, ...]:
     """Other programs' trees may vanish, which a walk through the file server would not survive."""
     paths: list[str] = []
     with contextlib.suppress(OSError), os.scandir(SHARED_MEMORY_DIRECTORY) as entries:
         for entry in entries:
             if entry.is_dir(follow_symlinks=False):
                 paths += list_empty_tree(entry.path)
-    return tuple(paths)
+    return tuple(map(os.fsencode, paths))  # A name may not be valid UTF-8.
 
 
 def create_server_settings(settings: NodeSettings, job_id: str, group: int) -> FileServerSettings:
