@@ -99,6 +99,15 @@ def test_shadow_follows_its_original_through_deferred_messages():
         assert job.read_outputs(job.shadow)[0].count("\n") >= 5
 
 
+def test_shadow_follows_its_original_through_detaches_behind_a_full_window():
+    with ShadowedJob(10**6, 1 << 28, PROGRAM.with_name("buffered_rounds.py")) as job:
+        job.start_shadow()
+        job.original.set_limit(12)
+        job.wait_until(lambda: job.original.get_steps() == [12] * 4)
+        job.wait_until(job.has_equal_outputs)
+        assert job.read_outputs(job.shadow)[0].count("\n") >= 5
+
+
 @pytest.mark.parametrize("capacity_bytes", [1 << 13, 1 << 21])
 def test_full_log_ends_the_shadow_and_never_blocks_the_original(capacity_bytes):
     with ShadowedJob(60, capacity_bytes) as job:

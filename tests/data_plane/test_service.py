@@ -32,12 +32,16 @@ def create_command(statements):
 
 
 def test_every_routine_has_a_route_or_a_handler():
-    """Two have both: their handler ends a call that an image of format 3 has begun."""
+    """Some have both: their handler ends a call that an image of format 3 has begun, or runs after
+    the engine has written the buffered sends.
+    """
+    flush_names = ("Buffer_detach", "Buffer_flush", "Comm_detach_buffer", "Comm_flush_buffer")
     for name in ROUTINES.keys() - LOCAL_NAMES:
         route = Route.create()
         fill_route(route, name)
         has_handler = name in HANDLERS or name.removesuffix("_c") in HANDLERS
-        expected_count = 2 if name in ("Win_post", "Win_start") else 1
+        has_both = name.removesuffix("_c") in ("Win_post", "Win_start", *flush_names)
+        expected_count = 2 if has_both else 1
         assert has_handler + (route.kind >= FIRST_NATIVE_ROUTE) == expected_count, name
 
 

@@ -3,6 +3,7 @@
 # A test for membership in a tuple would be a loop.
 
 from tideover.mpi.data_plane import constants
+from tideover.mpi.data_plane.buffered_sends import try_buffer_flush
 from tideover.mpi.data_plane.buffers import run_packing
 from tideover.mpi.data_plane.cache import check_pointer, find_communicator, find_route
 from tideover.mpi.data_plane.client import (
@@ -200,6 +201,9 @@ def _continue_call(plane: Plane, call: Call, route: Route) -> int:
     action = RETURN_RESULT
     if call.stage != RETURN_STAGE:
         action = _wait_for_call(plane, call, route, is_resumed)
+        if action == RETURN_RESULT and route.kind == constants.BUFFER_FLUSH_ROUTE:
+            call.stage = HANDLER_STAGE
+            return run_handler(plane, call, constants.CALL_REQUEST)
     callbacks, plane.due_callbacks = plane.due_callbacks, RequestCallbacks(0)
     if callbacks and not plane.error:
         call.callback, call.callback_arguments.first = callbacks.run, callbacks
@@ -322,7 +326,7 @@ def _wait_for_call(plane: Plane, call: Call, route: Route, is_resumed: bool) -> 
     wait, reported_wake_count, action = Wait(allocate_on_stack(_WAIT_SIZE)), -1, RETURN_RESULT
     wait.idle_start_time, wait.is_draining = (
         0,
-        constants.EPOCH_ROUTE <= route.kind <= constants.MATCHED_PROBE_ROUTE
+        constants.EPOCH_ROUTE <= route.kind <= constants.BUFFER_FLUSH_ROUTE
         or route.kind == constants.ACCESS_ROUTE,
     )
     has_waited, wait.waiter = False, Waiter(0)
@@ -365,6 +369,8 @@ def _try_call(plane: Plane, call: Call, route: Route) -> bool:
         return try_synchronization(plane, call, route)
     if kind == constants.ACCESS_ROUTE and not call.request:
         return is_flushed(plane, call, route)
+    if kind == constants.BUFFER_FLUSH_ROUTE:
+        return try_buffer_flush(plane, call, route)
     if kind == constants.GET_STATUS_ROUTE:
         return try_get_status(plane, call)
     if kind == constants.WAIT_ROUTE:

@@ -33,6 +33,8 @@ from tideover.transport.messages import ANY_SOURCE, ANY_TAG, PROC_NULL
 
 _REQUEST_SIZE = get_size(Request)
 _ORPHANS_PER_CALL = 8
+# An orphan's send counts as one call for each so many bytes, which bounds the unreleased copies.
+_BYTES_PER_CALL = 4096
 
 
 @native
@@ -256,6 +258,9 @@ def abandon_request(plane: Plane, request: Request) -> None:
         request.is_orphan, request.next, plane.orphans = True, plane.orphans, request
         if request.receive or request.collective or request.mode == GENERALIZED_REQUEST:
             plane.has_only_orphan_sends = False
+        if request.send:
+            call_count = request.send.header.size // _BYTES_PER_CALL
+            plane.deferred_scan_count = max(0, plane.deferred_scan_count - call_count)
 
 
 @native

@@ -18,7 +18,7 @@ from tideover.mpi.data_plane import constants
 from tideover.mpi.data_plane.cache import find_communicator
 from tideover.mpi.data_plane.client import Call
 from tideover.mpi.data_plane.control import withdraw_blocked_report
-from tideover.mpi.data_plane.requests import get_world_rank, look_up_handle
+from tideover.mpi.data_plane.requests import get_request, get_world_rank, look_up_handle
 from tideover.mpi.data_plane.state import Plane, Request, Route
 from tideover.native import libc
 from tideover.native.functions import allocate_on_stack, native
@@ -128,6 +128,8 @@ def _find_dependency(plane: Plane, call: Call, route: Route, dependency: _Depend
     if kind == constants.PROBE_ROUTE or kind == constants.MATCHED_PROBE_ROUTE:
         communicator = find_communicator(plane, arguments[2])
         dependency.source = get_world_rank(communicator, arguments[0])
+    elif kind == constants.BUFFER_FLUSH_ROUTE and call.request:
+        request = get_request(plane, call.request)
     elif kind == constants.WAIT_ROUTE:
         request = look_up_handle(plane, Int32Array(arguments[0])[0])
     elif kind == constants.WAIT_ALL_ROUTE:

@@ -147,6 +147,11 @@ def _list_rows() -> dict[str, _Row]:
         "Cancel": _Row(constants.CANCEL_ROUTE),
         "Request_free": _Row(constants.FREE_ROUTE),
         "Request_get_status": _Row(constants.GET_STATUS_ROUTE, is_immediate=True),
+        "Buffer_detach": _Row(constants.BUFFER_FLUSH_ROUTE),
+        "Buffer_flush": _Row(constants.BUFFER_FLUSH_ROUTE),
+        # The variant says that the first argument is a communicator.
+        "Comm_detach_buffer": _Row(constants.BUFFER_FLUSH_ROUTE, 1),
+        "Comm_flush_buffer": _Row(constants.BUFFER_FLUSH_ROUTE, 1),
         "Set_step": _Row(constants.STEP_ROUTE),
         "Set_step_count": _Row(constants.STEP_ROUTE),
         "Wait_step": _Row(constants.STEP_ROUTE),
