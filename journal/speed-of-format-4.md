@@ -55,7 +55,8 @@ bba3f8ca ran `mpi_io` on a hundredth of the data, where ROMIO also writes at onl
 ## Regressions
 
 - **Writes of 1 MiB lose about a quarter of their rate.** The disk cache now hashes each chunk a second time, in sectors, so that a partial read is verified. That hash is 2.4% of the server's samples, without the interpreter's share.
-  The rest is not isolated. On the loaded machine, runs without those checksums, with a log of 512 KiB, and without the heap's trimming all fell within the noise of 1.6 to 3.0 s.
+  The cause is not isolated. In six rounds of `own:384` on the idle machine†, d349d09c took 1.25 to 1.43 s, and 4.4 s in a first job that then exceeded its timeout of 12 s.
+  It took 1.20 to 1.55 s without those checksums, 1.20 to 1.42 with a log of 512 KiB, and 1.11 to 1.41 without the heap's trimming. None of these exceeds the noise, and none was kept.
 - A small message in a node takes 0.3 to 0.7 us longer in the three pairs of runs. Flow control accounts for 13 ns of a message, and the rest is not isolated.
 - A checkpoint adds 3 to 21% more in the three pairs. The ranges of single checkpoints overlap.
 
