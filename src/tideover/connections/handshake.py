@@ -36,13 +36,15 @@ class Credentials:
             ConnectionRefusedError: Something other than the agent `node_id` answered.
             ConfigurationError: The agent has another token.
         """
+        # A listener that closes during the connect can leave only this end established, which a
+        # reset reveals only once it has sent a byte.
+        loop, nonce = asyncio.get_running_loop(), secrets.token_bytes(_NONCE_BYTES)
+        await loop.sock_sendall(connection, nonce)
         greeting = await receive_exactly(connection, _DIGEST_BYTES + _NONCE_BYTES)
         tags = [self._get_tag(node_id, version) for version in self._server_versions]
         if greeting[:_DIGEST_BYTES] not in tags:
             raise ConnectionRefusedError(f"another process listens at the address of {node_id}")
-        nonce = secrets.token_bytes(_NONCE_BYTES)
-        proof = self._prove(b"client", greeting + nonce)
-        await asyncio.get_running_loop().sock_sendall(connection, nonce + proof)
+        await loop.sock_sendall(connection, self._prove(b"client", greeting + nonce))
         answer = await receive_exactly(connection, _DIGEST_BYTES)
         if not hmac.compare_digest(answer, self._prove(b"server", greeting + nonce)):
             raise ConfigurationError(
