@@ -13,10 +13,12 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [A deletion is fenced by the creation of the next job](fenced-deletions.md)
 - [A flush uploads only the pages that the store lacks](incremental-flush.md)
 - [A held group must not change while its peers run](held-groups.md)
+- [A load merges its disk reads](disk-reads.md)
 - [A piped standard input](standard-input.md)
 - [A real S3 service](s3-service.md)
 - [A second seccomp filter for processes with threads](thread-filter.md)
 - [A shadow that only predicts pages](shadow-replay.md)
+- [A silent holder is awaited in proportion to the loss](silent-holders.md)
 - [A storm and a power loss on many machines](storm-on-many-machines.md)
 - [A trial of compiled models](compiled-trial.md)
 - [A try of the AWS manual](aws-trial.md)
@@ -25,7 +27,6 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [An extension's run directory is the source's tree, laid over the host again](extension-run-directory.md)
 - [An independent test of takeovers](independent-test-of-takeovers.md)
 - [An independent test of the final system](independent-test-of-the-final-system.md)
-- [Independent tests of `bba3f8ca`, and of its fixes](independent-tests-of-format-4.md)
 - [Attributes that `state_dict()` omits](omitted-attributes.md)
 - [Audit of the promises](promise-audit.md)
 - [Baseline](baseline.md)
@@ -49,6 +50,7 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [Fault tests on real processes](fault-tests.md)
 - [Faults on separate machines](separate-machines.md)
 - [Files outside the output directory](outside-files.md)
+- [Flow control](flow-control.md)
 - [Flushes and restores that outlast reclaims](store-level.md)
 - [Forwarding an unmodified model's MPI calls](forwarded-calls.md)
 - [GROMACS and a coupled model](coupled-models.md)
@@ -57,12 +59,16 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [Images of process trees](images-of-process-trees.md)
 - [Independent check of the promises](promise-check.md)
 - [Independent test with new programs](independent-test-of-programs.md)
+- [Independent tests of `bba3f8ca`, and of its fixes](independent-tests-of-format-4.md)
 - [Inputs without `--input`: the first record in the store is final](input-records.md)
 - [Intel's Fortran, flang and their OpenMP runtimes](fortran-compilers.md)
 - [Live takeover](live-takeover.md)
 - [Measuring a job that runs as images](benchmarks-on-images.md)
 - [MITgcm on 32 ranks: the ranks' logs](logs-of-many-ranks.md)
 - [MPI's data plane in the rank](mpi-data-plane.md)
+- [MPI-IO in the rank, with lists of ranges](mpi-io.md)
+- [MPICH's test suite](mpich-test-suite.md)
+- [Native reads and writes, and leases of ranges](native-file-calls.md)
 - [Nonblocking collectives and derived datatypes](mpi-surface.md)
 - [Notice sources](notice-sources.md)
 - [One launcher and one configuration per job](one-job-one-configuration.md)
@@ -78,6 +84,8 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [Preflight checks](preflight.md)
 - [Process images](process-images.md)
 - [Provisioning across coordinators](provisioning.md)
+- [Publication: one plan, batches of small files, and parts that any node continues](publication.md)
+- [Queries and short-lived objects in the rank](calls-in-the-rank.md)
 - [Quiet agents, bound ranks and the step boundary](quiet-agents.md)
 - [Reading a checkpoint outside its job](export-and-restart.md)
 - [Recovery time](recovery-time.md)
@@ -92,6 +100,7 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [Silent differences between a sandbox and `mpiexec`](silent-differences.md)
 - [Slow nodes](slow-nodes.md)
 - [Stalls and failures while healthy nodes exist](stalls.md)
+- [Starting a program from a conda environment](installed-code.md)
 - [State encoding and exact restore](state-encoding.md)
 - [Stops, signals and identities in the sandbox](sandbox-tracer.md)
 - [Sums of floats along the nodes, with MPICH's bits](sums-along-the-nodes.md)
@@ -112,8 +121,10 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [The file server and the S3 client](file-server.md)
 - [The file server decides what the kernel would decide from its cache](atomic-file-calls.md)
 - [The file system's names, bytes and locks across groups](file-system-design.md)
+- [The first capture](first-capture.md)
 - [The machine lab](machine-lab.md)
 - [The main job and its targets](main-job.md)
+- [The main job with its output](main-job-with-output.md)
 - [The MPI library's interface and control plane](mpi-interface.md)
 - [The planner](planner.md)
 - [The ranks' logs](rank-logs.md)
@@ -121,7 +132,10 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [The run directory's bytes: extents, chunks and a disk that is only a cache](file-storage.md)
 - [The run report](report.md)
 - [The simulator and the history checker](simulator.md)
+- [The speed of format 4 against bba3f8ca](speed-of-format-4.md)
+- [The start and the finish of a short job](start-and-finish.md)
 - [The state of `job.run` is an index into the image](state-as-an-index.md)
+- [The tail of replication](replication-tail.md)
 - [The tests after the switch to sandboxes](test-suite-switch.md)
 - [The upgrade of released jobs](upgrade-of-released-jobs.md)
 - [Time lost on the scaled lab](time-lost.md)
