@@ -36,3 +36,5 @@ All three pass without a change of the product.
 The tests that replace engines every 20 to 50 ms barely advance under load: one made 2,139 cuts in 109 s, against a timeout of 240 s. Their interval now grows after 150 cuts, and that one takes 14 s under a similar load. Earlier tests keep their interval.
 
 The kills of `test_early_loads.py` have about 3 s to hit the load. With a delay of 12 s they miss it, and the test still passes.
+
+A second independent tester (a language model) found the longer interval after 150 cuts weaker: one test made about 200 cuts instead of 600. The interval now grows only after 120 s, which no run has reached.

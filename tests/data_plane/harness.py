@@ -22,7 +22,6 @@ from tideover.support.libc import create_memory_file, open_process_descriptor
 
 NO_LIMIT = 1 << 62
 TIMEOUT_SECONDS = 240
-BACKOFF_CUT_COUNT = 150
 _WORD_SPACING = 16
 
 
@@ -182,7 +181,7 @@ class MpiJob(contextlib.AbstractContextManager):
 
         With `cut_seconds`, try `cut_anywhere` at that interval. The cuts replace each group in
         turn, and then all groups. On a loaded machine the ranks barely advance in that time, so
-        with `backs_off` it grows once there have been `BACKOFF_CUT_COUNT` cuts.
+        with `backs_off` it grows once half of `timeout_seconds` has passed.
         """
         deadline = time.monotonic() + timeout_seconds
         choices = [*([group] for group in range(self.group_count)), range(self.group_count)]
@@ -191,7 +190,7 @@ class MpiJob(contextlib.AbstractContextManager):
             while (remaining_seconds := cut_time - time.monotonic()) > 0:
                 self.serve_once(remaining_seconds)
             self.cut_anywhere(choices[self.cut_count % len(choices)])
-            if backs_off and self.cut_count > BACKOFF_CUT_COUNT:
+            if backs_off and deadline - time.monotonic() < timeout_seconds / 2:
                 cut_seconds *= 1.05
         self.wait_until(self.has_ended, deadline - time.monotonic())
         self.serve_once(0)
