@@ -25,12 +25,13 @@ from tideover.archive.migration.converted_models import (
 )
 from tideover.archive.migration.importer import ReleasedImport
 from tideover.archive.reader import CheckpointReader, StoredJob
+from tideover.archive.released.jobs import is_released_checkpoint
 from tideover.archive.staged_files import HiddenInputs, list_changed_paths
 from tideover.errors import ConfigurationError, CorruptDataError, TideoverError
 from tideover.filesystem.content.piece import NEW_INPUT_SCOPE
 from tideover.filesystem.content.stored_records import get_record_prefix, put_record, read_record
 from tideover.protocol.identifiers import NO_BALLOT, format_epoch
-from tideover.protocol.records import JobDescription, Origin, Record, UpgradeKind
+from tideover.protocol.records import Commit, JobDescription, Origin, Record, UpgradeKind
 from tideover.store.base import Store, refuse_rejected_requests
 from tideover.store.commit_log import CommitLog
 from tideover.support.console import print_message
@@ -172,7 +173,9 @@ def import_origin(
 def _check_final_state(checkpoint: CheckpointReader, tail: Record) -> None:
     """A finished job is continued from its end, unless the user names another step."""
     commit = checkpoint.commit
-    is_superseded = checkpoint.is_released and any(item.cut_number > 1 for item in tail.commits)
+    is_superseded = checkpoint.is_released and has_run_since_upgrade(
+        checkpoint.job.description, commit, tail
+    )
     is_last = commit.is_final or commit.stage == "return" or checkpoint.is_released
     if tail.kind == "finish" and (is_superseded or not is_last):
         problem = "has finished without storing its final state, as with --skip-final-flush"
@@ -183,6 +186,15 @@ def _check_final_state(checkpoint: CheckpointReader, tail: Record) -> None:
     raise ConfigurationError(
         f"that job {problem}. To continue from its last stored checkpoint, without the files that "
         f"it has written since, pass --restart-from {checkpoint.job.name}@{commit.step}"
+    )
+
+
+def has_run_since_upgrade(job: JobDescription, released: Commit, tail: Record) -> bool:
+    """Cut 1 is at the launch, unless that cut was abandoned for a later one or for the exit."""
+    return any(
+        tail.kind == "finish" or item.cut_number > 1 or item.is_final or item.step > released.step
+        for item in tail.commits
+        if not is_released_checkpoint(job, item.checkpoint_id)
     )
 
 
