@@ -1,7 +1,10 @@
 """After a failure, the store has the files as the program left them (OPS-40)."""
 
+import threading
+
 from tests.harness.builds import build_model
-from tests.harness.commands import read_files
+from tests.harness.commands import TIMEOUT_SECONDS, read_files
+from tests.harness.gated_jobs import find_node
 from tests.harness.loopback_s3 import create_error
 from tests.harness.model import WAIT_FOR_GATE
 from tests.harness.operations import read_messages
@@ -84,3 +87,30 @@ def test_job_ends_although_the_store_rejects_the_files(job, s3):
     assert launcher.wait() == 1, launcher.describe_result()
     assert "not all files of the failed run were saved" in launcher.stderr
     assert "FloatingPointError" in launcher.stderr
+
+
+def test_diagnosis_precedes_the_files_and_no_node_waits_for_a_lost_group(job, s3):
+    """USER-3. The node of group 1 is lost during the upload of its manifest."""
+    is_uploading, is_lost = threading.Event(), threading.Event()
+
+    def hold_manifest(request):
+        if request.method == "PUT" and request.key.endswith("/failures/1/manifests/1"):
+            is_uploading.set()
+            is_lost.wait(TIMEOUT_SECONDS)
+            return None
+        return s3.forward_request(request)
+
+    s3.handle_request = hold_manifest
+    job.write_program(setup=OPEN_LOG, step=WAIT_FOR_GATE + FAIL_STEP.replace("FAILED_STEP", "190"))
+    job.step_seconds = 0
+    launcher = job.start_model("--spares", 0)
+    node = find_node(job.wait_for_step(10), 1)
+    job.gates.release()
+    job.wait_until(is_uploading.is_set, "the upload of the manifest")
+    job.wait_until(lambda: "before the job fails with: rank 1" in launcher.stderr, "the diagnosis")
+    job.kill_nodes([node])
+    is_lost.set()
+
+    assert launcher.wait() == 1, launcher.describe_result()
+    assert "the files of group 1 are missing" in launcher.stderr
+    assert "the job 'job' failed: rank 1" in launcher.stderr

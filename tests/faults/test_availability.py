@@ -44,8 +44,6 @@ def test_suspended_sandbox_on_spare_does_not_stall_job(job):
     """The spare's agent answers, but each of its descendants is suspended.
 
     The launcher starts a healthy spare at the notice, and the job must continue with that one.
-    That takes up to 90 s (CPU_WINDOW_SECONDS + CPU_MEMORY_SECONDS + MIN_IDLE_LOAD_SECONDS). The
-    step timeout would take far longer than the test waits.
     """
     job.write_program(step_count=UNBOUNDED_STEP_COUNT)
     job.start_model("--notice", "6s", "--failure-timeout", "3s")
@@ -66,7 +64,7 @@ def test_suspended_sandbox_on_spare_does_not_stall_job(job):
     threading.Thread(target=suspend_descendants).start()
     try:
         job.reclaim_node(status)
-        status = job.wait_for_status(is_running_elsewhere, "the takeover")
+        status = job.wait_for_status(is_running_elsewhere, "the takeover", timeout_seconds=96)
         job.wait_for_step(status.step + 20)
     finally:
         has_resumed.set()

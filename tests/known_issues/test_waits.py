@@ -1,7 +1,6 @@
 """Open bugs: a checkpoint, a takeover or the end of a job waits needlessly."""
 
 import asyncio
-import contextlib
 from types import SimpleNamespace
 
 import psutil
@@ -9,43 +8,13 @@ import pytest
 
 from tests.fleet.test_provisioning import PROVISIONING, SETTINGS, create_node
 from tests.harness.commands import require_precondition
-from tests.known_issues.support import run_storage_job
 from tests.simulation.test_takeovers import NOTICE, list_methods, run_long_transfers
 from tests.tracing.conftest import driver
-from tideover.agent.files import evidence, service
 from tideover.agent.provisioning.provisioner import Provisioner
-from tideover.errors import StoreError
 from tideover.protocol.status import JobStatus
 from tideover.store.location import open_store
 
 __all__ = ["driver"]
-
-
-@pytest.mark.xfail(strict=True, reason="USER-3: a failed job waits 10 minutes for a lost node")
-def test_files_of_a_failed_job_do_not_wait_for_a_lost_group(tmp_path, monkeypatch):
-    """Group 1 is lost after the write-back, and before the upload of its manifest."""
-    clock, is_lost = SimpleNamespace(seconds=0), asyncio.Event()
-
-    async def advance_clock(_):
-        clock.seconds += 10
-
-    async def upload_unless_lost(context, settings, piece):
-        if settings.group == 1:
-            is_lost.set()
-            return
-        await is_lost.wait()
-        monkeypatch.setattr(evidence, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
-        monkeypatch.setattr(evidence.PollDelay, "sleep", advance_clock)
-        with contextlib.suppress(StoreError):
-            await evidence.upload_evidence(context, settings, piece)
-
-    async def fail_job(job):
-        await job.start(group_count=2)
-        await asyncio.gather(*(group.service.save_evidence() for group in job.groups))
-
-    monkeypatch.setattr(service, "upload_evidence", upload_unless_lost)
-    run_storage_job(tmp_path, fail_job)
-    assert clock.seconds < 60
 
 
 @pytest.mark.xfail(strict=True, reason="KB-41: a stopped process blocks every checkpoint")

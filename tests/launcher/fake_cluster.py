@@ -6,6 +6,8 @@ import os
 import socket
 import subprocess
 import sys
+import tempfile
+import uuid
 
 import msgspec
 import uvloop
@@ -90,7 +92,8 @@ class FakeForkClient:
         remote.setblocking(False)
         self.processes[request.node_id] = process
         self.connections[request.node_id] = remote
-        return NodeForked(request.node_id, process.pid, ()), connection
+        absent_directory = os.path.join(tempfile.gettempdir(), uuid.uuid4().hex)
+        return NodeForked(request.node_id, process.pid, (absent_directory,)), connection
 
     async def wait_for_exit(self, node_id):
         await wait_until(lambda: self.processes[node_id].poll() is not None)

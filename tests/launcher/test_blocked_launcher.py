@@ -10,6 +10,7 @@ import termios
 import pytest
 
 from tests.harness.commands import TIDEOVER, TIMEOUT_SECONDS, wait_until
+from tests.harness.gated_jobs import find_node
 from tideover.store.commit_log import CommitLog
 
 pytestmark = pytest.mark.usefixtures("kernel_support")
@@ -54,6 +55,39 @@ def test_suspended_launcher_blocks_no_agent(job):
     assert job.finish()["rollback_count"] == 0
     lines = launcher.stdout.splitlines()
     assert len(lines) == len(set(lines)) == 8000
+
+
+@pytest.mark.parametrize("is_source_killed", [False, True])
+def test_suspended_launcher_delays_no_takeover_and_loses_no_line(job, is_source_killed):
+    """CORE-205. Most lines of the first part are only in the source's backlog."""
+    (job.directory / "model.py").write_text(PROGRAM + "pass_gate(MPI.COMM_WORLD)")
+    launcher = job.start("--spares", 1, "--notice", "600s", *OPTIONS)
+    job.wait_until(lambda: job.gates.arrivals, "the first gate")
+    status = job.wait_for_status(lambda status: len(status.nodes) == 3, "the spare")
+    source = find_node(status, 1)
+
+    launcher.process.send_signal(signal.SIGSTOP)
+    job.gates.open_count = 1
+    job.wait_until(lambda: 1 in job.gates.arrivals, "the second gate")
+    job.run_command("checkpoint")
+    job.reclaim_node(status, 1)
+    job.wait_for_status(
+        lambda status: any(1 in node.ranks and node.id != source.id for node in status.nodes),
+        "the takeover",
+    )
+    job.gates.open_count = 2
+    job.wait_until(lambda: 2 in job.gates.arrivals, "the third gate")
+    job.run_command("checkpoint")
+    if is_source_killed:
+        job.kill_nodes([source])
+    launcher.process.send_signal(signal.SIGCONT)
+    job.gates.release()
+
+    assert job.finish()["rollback_count"] == 0
+    lines = [line.split()[:3] for line in launcher.stdout.splitlines()]
+    for rank in "01":
+        expected = [[rank, part, str(index)] for part in "01" for index in range(2000)]
+        assert [line for line in lines if line[0] == rank] == expected
 
 
 def test_suspended_launcher_blocks_a_rank_that_prints_without_limit(job):

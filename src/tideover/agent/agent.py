@@ -86,6 +86,7 @@ class Agent:
         self._is_poll_scheduled = False
         self._poll_timer: asyncio.TimerHandle | None = None
         self._last_problem: history.Problem | None = None
+        self._suspended_pids: set[int] = set()
         self._progress = ProgressClock()
         self._listener = create_listener(settings.listen_host, settings.listen_port)
         address = f"{settings.advertised_host}:{self._listener.getsockname()[1]}"
@@ -119,11 +120,18 @@ class Agent:
             outbound=TokenBucket(settings.link_bytes_per_second),
             inbound=TokenBucket(settings.link_bytes_per_second),
             is_text_behind=lambda: self._reporter.is_behind,
+            has_evidence_ended=self._node.agent.has_evidence_ended,
         )
         self._resources = NodeResources(context)
         self._is_supervised = supervisor is not None
         self._reporter: Reporter = (
-            SupervisedReporter(supervisor, self._handle_supervisor_request, context.store, job)
+            SupervisedReporter(
+                supervisor,
+                self._handle_supervisor_request,
+                context.store,
+                job,
+                settings.work_directory,
+            )
             if supervisor
             else StandaloneReporter(context.store, settings.node_id, job)
         )
@@ -384,8 +392,18 @@ class Agent:
         member_sample_count = 2 if parameters.group_count > MAX_FINELY_SAMPLED_NODE_COUNT else 4
         while True:
             self._submit_sample()
+            self._report_suspended_processes()
             sample_count = 8 if self._node.coordinator else member_sample_count
             await self._ticker.wait(parameters.heartbeat_seconds / sample_count)
+
+    def _report_suspended_processes(self) -> None:
+        previous, self._suspended_pids = (
+            self._suspended_pids,
+            self._resources.activity.suspended_pids,
+        )
+        if pids := " ".join(map(str, sorted(self._suspended_pids - previous))):
+            message = f"a signal has suspended processes of the runtime; run `kill -CONT {pids}`"
+            self._record(history.Problem(message=message))
 
     async def _sample_rank_bytes(self) -> None:
         self._resources.rank_bytes = await run_in_thread(read_rank_bytes)

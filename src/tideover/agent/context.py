@@ -54,6 +54,7 @@ class NodeContext:
         wait_for_lines: Likewise for the ranks' lines, if a launcher prints them.
         save_lines: Returns when no commit can precede those lines. Its argument is `is_switch`.
         is_text_behind: Returns whether the ranks must not print more for now.
+        has_evidence_ended: Returns whether no node uploads that group's files of a failed run.
         outbound: The cap on the node's link for bytes sent; `inbound` for bytes received.
         arrivals: The running fetches from peers.
         received_bytes: About how many bytes of pieces have arrived from peers.
@@ -76,6 +77,7 @@ class NodeContext:
     outbound: TokenBucket
     inbound: TokenBucket
     is_text_behind: Callable[[], bool] = lambda: False
+    has_evidence_ended: Callable[[int], bool] = lambda _: False
     file_servers: set[RunningFileServer] = field(default_factory=set, init=False)
     arrivals: dict[BundleKey, Arrival] = field(default_factory=dict, init=False)
     received_bytes: int = field(default=0, init=False)

@@ -34,6 +34,7 @@ class ProcessUsage(NamedTuple):
     peak_bytes: int
     cpu_seconds: float
     role: Role = "rank"
+    is_suspended: bool = False
 
 
 def read_descendants() -> dict[int, ProcessUsage]:
@@ -52,7 +53,8 @@ def read_descendants() -> dict[int, ProcessUsage]:
             role: Role = "retainer" if status["Name"] == RETAINER_NAME else "runtime"
             role = "rank" if depth >= _RANK_DEPTH else role
             seconds = ticks / _TICKS_PER_SECOND
-            usages[pid] = ProcessUsage(anonymous, file + shared, peak, seconds, role)
+            is_suspended = status["State"].startswith("T")
+            usages[pid] = ProcessUsage(anonymous, file + shared, peak, seconds, role, is_suspended)
     return usages
 
 
@@ -97,14 +99,22 @@ class GrowthEstimator:
 
 
 class ActivityMeter:
-    """Tells ranks that compute from ranks that sleep. Times are monotonic, in seconds."""
+    """Tells ranks that compute from ranks that sleep. Times are monotonic, in seconds.
+
+    Attributes:
+        suspended_pids: The runtime's processes that a signal had stopped in the last two samples.
+    """
 
     def __init__(self) -> None:
+        self.suspended_pids: set[int] = set()
+        self._stopped_pids: set[int] = set()  # In the last sample.
         self._cpu_seconds: dict[int, float] = {}
         self._sampled_at = self._computed_at = -math.inf
 
     def add_sample(self, usages: dict[int, ProcessUsage], now: float) -> None:
         """Call periodically."""
+        pids = {pid for pid, item in usages.items() if item.is_suspended and item.role == "runtime"}
+        self.suspended_pids, self._stopped_pids = pids & self._stopped_pids, pids
         if (seconds := now - self._sampled_at) < CPU_WINDOW_SECONDS:
             return
         previous = self._cpu_seconds
@@ -116,4 +126,6 @@ class ActivityMeter:
 
     def is_computing(self, now: float) -> bool:
         """Return whether any process has recently used CPU time."""
+        if self.suspended_pids:  # That, and not a disk, explains an idle window.
+            return self._computed_at == self._sampled_at
         return now - self._computed_at < CPU_MEMORY_SECONDS

@@ -43,6 +43,7 @@ class LinesBatch(SupervisorMessage, frozen=True):
     """Many steps' lines. With a message for each, the launcher would fall behind fast steps."""
 
     items: list[LinesPrinted]
+    sent_at: float = 0.0  # `time.monotonic`, which the launcher and its nodes share.
 
 
 class ErrorTextPrinted(SupervisorMessage, frozen=True):
@@ -51,6 +52,7 @@ class ErrorTextPrinted(SupervisorMessage, frozen=True):
     rank: int
     text: bytes
     serial: Serial | None = None
+    sent_at: float = 0.0  # As in `LinesBatch`.
 
 
 class ConfirmText(SupervisorMessage, frozen=True):

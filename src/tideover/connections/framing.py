@@ -23,6 +23,20 @@ def encode_frame(message: Any) -> bytes:
     return _LENGTH.pack(len(payload)) + payload
 
 
+def has_frame(buffer: bytearray) -> bool:
+    """Return whether `buffer` starts with a whole frame."""
+    byte_count = len(buffer) - _LENGTH.size
+    return byte_count >= 0 and byte_count >= _LENGTH.unpack_from(buffer)[0]
+
+
+def take_frame(buffer: bytearray, decoder: "msgspec.msgpack.Decoder[Decoded]") -> Decoded:
+    """Remove the first frame from `buffer`, for which `has_frame` is true, and decode it."""
+    end = _LENGTH.size + _LENGTH.unpack_from(buffer)[0]
+    payload = buffer[_LENGTH.size : end]
+    del buffer[:end]
+    return _decode(payload, decoder)
+
+
 async def read_frame(
     reader: asyncio.StreamReader, decoder: "msgspec.msgpack.Decoder[Decoded]"
 ) -> Decoded:
@@ -35,13 +49,11 @@ async def read_frame(
 
 
 async def receive_frame(
-    connection: socket.socket,
-    decoder: "msgspec.msgpack.Decoder[Decoded]",
-    max_bytes: float = MAX_FRAME_BYTES,
+    connection: socket.socket, decoder: "msgspec.msgpack.Decoder[Decoded]"
 ) -> Decoded:
     """Read one frame from a non-blocking socket, and no byte beyond it."""
     header = await receive_exactly(connection, _LENGTH.size)
-    return _decode(await receive_exactly(connection, _parse_length(header, max_bytes)), decoder)
+    return _decode(await receive_exactly(connection, _parse_length(header)), decoder)
 
 
 async def receive_exactly(connection: socket.socket, byte_count: int) -> bytes:
@@ -76,10 +88,10 @@ def receive_into_blocking(connection: socket.socket, view: memoryview) -> None:
         view = view[byte_count:]
 
 
-def _parse_length(header: bytes | bytearray, max_bytes: float = MAX_FRAME_BYTES) -> int:
+def _parse_length(header: bytes | bytearray) -> int:
     length: int = _LENGTH.unpack(header)[0]
-    if length > max_bytes:
-        raise ProtocolError(f"a frame of {length} bytes exceeds the limit of {max_bytes}")
+    if length > MAX_FRAME_BYTES:
+        raise ProtocolError(f"a frame of {length} bytes exceeds the limit of {MAX_FRAME_BYTES}")
     return length
 
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 import os
 import shutil
 import signal
@@ -11,7 +10,6 @@ import time
 from collections.abc import Callable, Coroutine, Iterator
 from typing import Any
 
-import msgspec
 from msgspec.structs import replace
 
 from tideover.agent.supervisor_messages import (
@@ -26,12 +24,12 @@ from tideover.agent.supervisor_messages import (
     RequestStop,
     StatusChanged,
     TextConfirmed,
-    ToSupervisor,
 )
-from tideover.connections.framing import ProtocolError, receive_frame
+from tideover.connections.framing import ProtocolError
 from tideover.errors import TideoverError
 from tideover.launcher.fork_client import ForkClient
 from tideover.launcher.fork_messages import StartNode
+from tideover.launcher.message_streams import MessageStream, MessageStreams
 from tideover.launcher.node import Node, format_node_id
 from tideover.launcher.provisioner import NodeRequest, Provisioner
 from tideover.launcher.settings import ClusterSettings
@@ -47,8 +45,6 @@ _DRAIN_TIMEOUT_SECONDS = 5.0
 # Hundreds of agents that start at once would starve the running ones beyond the failure timeout.
 _MIN_CONCURRENT_START_COUNT = 8
 _START_TIMEOUT_SECONDS = 2.0
-
-_decoder: msgspec.msgpack.Decoder[ToSupervisor] = msgspec.msgpack.Decoder(ToSupervisor)
 
 
 class Observer:
@@ -106,6 +102,7 @@ class Cluster:
         self.provisioner = Provisioner(settings, self.nodes, first_index, self._start_node)
         self.is_stopping = False
         self._observers = observers
+        self._streams = MessageStreams()
         self._read_outcome = read_outcome
         self._failure_timeout_seconds = settings.node.parameters.failure_timeout_seconds
         self._fork_client = fork_client
@@ -241,7 +238,7 @@ class Cluster:
             return
         finally:
             self.provisioner.complete(request)
-        with connection:
+        with connection, self._streams.open_stream(connection, forked.directories[0]) as stream:
             node = Node(
                 index,
                 request.slot,
@@ -256,7 +253,7 @@ class Cluster:
                 node.kill()
             elif self.is_stopping:
                 node.send(RequestStop())
-            reading = self.start_task(self._read_messages(node))
+            reading = self.start_task(self._read_messages(node, stream))
             try:
                 exit_code = await self._fork_client.wait_for_exit(node.id)
                 was_usable = node.is_usable
@@ -308,12 +305,11 @@ class Cluster:
             self._recorded_kills.add(node.id)
             self.record(history.NodeKilled(member_id=node.id))
 
-    async def _read_messages(self, node: Node) -> None:
+    async def _read_messages(self, node: Node, stream: MessageStream) -> None:
         phase = None
         while True:
             try:
-                # The socket is private, and one printed line can have any length.
-                message = await receive_frame(node.connection, _decoder, max_bytes=math.inf)
+                message = await self._streams.read_message(stream)
             except ProtocolError as error:
                 self.request_stop(f"{node.id} sent an invalid message: {error}")
                 node.kill()
@@ -380,6 +376,8 @@ class Cluster:
 
     def _handle_status(self, status: JobStatus) -> None:
         self.status = status
+        if status.is_failing:  # It stays a failure after a second Ctrl-C.
+            self._failure_message = self._failure_message or status.message
         self._status_time = time.monotonic()
         # A new coordinator does not report the loss of nodes that never reconnected to it.
         if self._status_time - self._coordinator_start_time > self._failure_timeout_seconds:

@@ -12,6 +12,7 @@ from rich.progress import BarColumn, Progress, TextColumn
 from rich.segment import Segment, Segments
 
 from tideover.agent.logs.descriptions import describe_entry, describe_progress
+from tideover.agent.logs.failure_announcer import FailureAnnouncer
 from tideover.agent.logs.line_writer import LineWriter, describe_output_error, write_all
 from tideover.agent.supervisor_messages import ErrorTextPrinted
 from tideover.launcher.cluster import Observer
@@ -40,6 +41,7 @@ class Display(Observer):
         self._partial_error_lines: dict[int, bytes] = {}
         self._has_started = False
         self._is_waiting_reported = False
+        self._announcer = FailureAnnouncer(self.show_message)
         self._console = Console(stderr=True)
         self._is_live = os.isatty(2) and self._console.is_interactive
         self._progress = Progress(
@@ -89,6 +91,7 @@ class Display(Observer):
             self.show_message(text)
 
     def handle_status(self, status: JobStatus) -> None:
+        self._announcer.handle_status(status)
         if self._is_live:
             self._progress.update(
                 self._task_id,

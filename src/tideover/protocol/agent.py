@@ -31,7 +31,7 @@ class AgentState:
 
     Attributes:
         link_failures: Failures that have not been sent to the coordinator yet.
-        evidence_ids: The stopped instances whose files are being uploaded after the job's failure.
+        evidence_ids: The group of each stopped instance whose files are being uploaded.
         peer_deadlines: When the `expiring_notices` of the last directive end.
     """
 
@@ -41,7 +41,7 @@ class AgentState:
         self.cache = CacheState(output, parameters.heartbeat_seconds)
         self.store_probe = StoreProbe(parameters.failure_timeout_seconds, output)
         self.link_failures: list[LinkFailure] = []
-        self.evidence_ids: set[str] = set()
+        self.evidence_ids: dict[str, int] = {}
         self.deadline: float | None = None
         self.peer_deadlines: dict[str, float] = {}
         self._node_id = node_id
@@ -68,6 +68,10 @@ class AgentState:
         """Whether the node has a notice, or has been asked to leave."""
         return self.deadline is not None or self._is_draining
 
+    def has_evidence_ended(self, group: int) -> bool:
+        """Return whether the store will get no more files of `group` after the job's failure."""
+        return self.directive.outcome is not None or group in self.directive.ended_evidence_groups
+
     def handle(self, event: events.Event, now: float) -> None:
         """Apply an event from the ranks, the cache or the user."""
         match event:
@@ -77,7 +81,7 @@ class AgentState:
                 self._update_captured_calls(event)
                 self._interrupted_word = max(self._interrupted_word, instance.interrupted_word)
             case events.EvidenceSaved():
-                self.evidence_ids.discard(event.instance_id)
+                self.evidence_ids.pop(event.instance_id, None)
             case events.CommitsUnusable():
                 self._unusable_ids = tuple(sorted({*self._unusable_ids, *event.checkpoint_ids}))
             case events.NodeFaulted():
@@ -184,7 +188,7 @@ class AgentState:
             refusals=self.cache.list_refusals(),
             refused_keys=self.cache.list_refused_keys(),
             fault=self._fault,
-            is_saving_evidence=bool(self.evidence_ids),
+            evidence_groups=tuple(self.evidence_ids.values()),
             lost_work=self._lost_work,
         )
 
@@ -235,7 +239,7 @@ class AgentState:
         self._interrupted_word = max(self._interrupted_word, instance.interrupted_word)
         saves_evidence = self.directive.failure is not None
         if saves_evidence:
-            self.evidence_ids.add(instance_id)
+            self.evidence_ids[instance_id] = instance.report.group
         instance.stop(saves_evidence=saves_evidence)
 
     def _is_in_contingency(self) -> bool:

@@ -235,6 +235,7 @@ class Directive(Message, frozen=True):
         is_publication_paused: An evacuation needs the store's bandwidth, or a copy this link.
         expiring_notices: Each node whose notice ends within the failure timeout, with the whole
             seconds that are left, so that the next coordinator does not wait for it.
+        ended_evidence_groups: After a failure, the first few groups whose files no node uploads.
     """
 
     instances: tuple[InstanceOrder, ...] = ()
@@ -262,6 +263,7 @@ class Directive(Message, frozen=True):
     is_publication_paused: bool = False
     lost_work: LostWork = LostWork()
     expiring_notices: tuple[tuple[str, int], ...] = ()
+    ended_evidence_groups: tuple[int, ...] = ()
 
 
 class Failure(Value, frozen=True):
@@ -497,7 +499,7 @@ class NodeState(Value, frozen=True):
         failure: That of the last directive, likewise, since the store may be unreachable.
         refusals: Each lasts until the node holds its bundle, or the checkpoint is retired.
         refused_keys: The bundles of `refusals`, and of those that no retry has confirmed yet.
-        is_saving_evidence: The files of a failed job's instance are being uploaded.
+        evidence_groups: The groups of a failed job whose files the node is uploading.
         lost_work: The newest of all directives', for the next coordinator.
     """
 
@@ -520,8 +522,13 @@ class NodeState(Value, frozen=True):
     refusals: tuple[Refusal, ...] = ()
     refused_keys: tuple[BundleKey, ...] = ()
     fault: NodeFault | None = None
-    is_saving_evidence: bool = False
+    evidence_groups: tuple[int, ...] = ()
     lost_work: LostWork = LostWork()
+
+    @property
+    def is_saving_evidence(self) -> bool:
+        """Whether the files of a failed job's instance are being uploaded."""
+        return bool(self.evidence_groups)
 
 
 class Report(Message, frozen=True):

@@ -61,6 +61,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
         checkpoint_cost_seconds: The time that a recent checkpoint added to the steps.
         flush_slowdown: The share of the flushes' duration that the steps lost.
         message: The outcome's reason, or what the job waits for.
+        is_failing: The job is stopping because of the failure in `message`.
         last_problem: The newest problem that the coordinator's node recorded, or empty.
         last_problem_time: When it did, in seconds since the Unix epoch.
         highest_step: Under this coordinator. It exceeds `step` while lost steps are repeated.
@@ -86,6 +87,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     store_interval_seconds: float | None = None
     sudden_loss_count: int = 0
     message: str = ""
+    is_failing: bool = False
     last_problem: str = ""
     last_problem_time: float | None = None
     highest_step: int = 0

@@ -11,7 +11,7 @@ from tideover.agent.files.store_requests import PollDelay
 from tideover.errors import StoreError
 from tideover.filesystem.content.piece import FilePiece
 from tideover.filesystem.content.stored_records import get_record_prefix
-from tideover.filesystem.publication.manifests import has_all_groups, read_manifests, upload_piece
+from tideover.filesystem.publication.manifests import read_manifests, upload_piece
 from tideover.filesystem.publication.output_tree import OutputTree
 from tideover.filesystem.publication.publishers import has_version, select_share
 from tideover.filesystem.publication.receipts import read_receipts
@@ -38,14 +38,29 @@ async def write_back_all_groups(
     await run_in_thread(store.put, f"{prefix}/started/{settings.group}", b"")
     timeout_seconds = RETRY_TIMEOUTS * context.settings.parameters.failure_timeout_seconds
     await _wait_for_groups(context, f"{prefix}/started", timeout_seconds)
-    try:
-        await asyncio.wait_for(write_back(), WRITE_BACK_TIMEOUT_SECONDS)
-    except TimeoutError:
+    if not await _complete_write_back(context, asyncio.ensure_future(write_back())):
         message = f"the failed run's files lack writes through mappings of group {settings.group}"
         context.record(history.Problem(message=message))
     await run_in_thread(store.put, f"{prefix}/written/{settings.group}", b"")
     timeout_seconds += WRITE_BACK_TIMEOUT_SECONDS
     await _wait_for_groups(context, f"{prefix}/written", timeout_seconds)
+
+
+async def _complete_write_back(context: NodeContext, write_back: "asyncio.Future[None]") -> bool:
+    """Return False after its timeout, or once a group has ended whose server it may need."""
+    parameters, deadline = (
+        context.settings.parameters,
+        time.monotonic() + WRITE_BACK_TIMEOUT_SECONDS,
+    )
+    try:
+        while not (await asyncio.wait([write_back], timeout=parameters.heartbeat_seconds))[0]:
+            has_ended = any(map(context.has_evidence_ended, range(parameters.group_count)))
+            if has_ended or time.monotonic() > deadline:
+                return False
+        write_back.result()
+        return True
+    finally:
+        write_back.cancel()
 
 
 async def _read_prefix(context: NodeContext) -> str:
@@ -54,11 +69,16 @@ async def _read_prefix(context: NodeContext) -> str:
 
 
 async def _wait_for_groups(context: NodeContext, prefix: str, timeout_seconds: float) -> None:
-    group_count = context.settings.parameters.group_count
+    groups = range(context.settings.parameters.group_count)
     delay, deadline = PollDelay(context), time.monotonic() + timeout_seconds
-    while not await run_in_thread(has_all_groups, context.store, prefix, group_count):
-        if time.monotonic() > deadline:
-            raise StoreError("the files of another node are missing")
+    while True:
+        ended_groups = set(filter(context.has_evidence_ended, groups))  # Before the listing.
+        keys = set(await run_in_thread(context.store.list_keys, prefix))
+        missing_groups = {group for group in groups if f"{prefix}/{group}" not in keys}
+        if not missing_groups:
+            return
+        if (lost_groups := missing_groups & ended_groups) or time.monotonic() > deadline:
+            raise StoreError(f"the files of group {min(lost_groups or missing_groups)} are missing")
         await delay.sleep()
 
 

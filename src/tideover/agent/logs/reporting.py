@@ -10,6 +10,7 @@ import random
 import signal
 import socket
 import sys
+import time
 from collections.abc import Callable
 from typing import Protocol
 
@@ -19,10 +20,11 @@ from msgspec.structs import replace
 from tideover.agent import supervisor_messages as messages
 from tideover.agent.context import NodeContext
 from tideover.agent.logs.descriptions import describe_entry
+from tideover.agent.logs.failure_announcer import FailureAnnouncer
 from tideover.agent.logs.line_printer import LinePrinter
 from tideover.agent.logs.line_writer import LineWriter, describe_output_error, write_all
 from tideover.agent.logs.log_recorder import LogRecorder
-from tideover.agent.logs.send_queue import SendQueue
+from tideover.agent.logs.send_queue import SendQueue, get_backlog_path
 from tideover.agent.logs.unconfirmed_text import UnconfirmedText
 from tideover.connections.framing import encode_frame, receive_frame_blocking
 from tideover.errors import StoreError
@@ -80,7 +82,7 @@ class Reporter(Protocol):
         """Pass on a rank's lines."""
 
     async def wait_for_lines(self) -> None:
-        """Return when the lines so far have left this node. No rollback prints them again."""
+        """Return when the lines so far would outlast this node. No rollback repeats them."""
 
     def print_error_text(self, text: messages.ErrorTextPrinted) -> None:
         """Pass on a rank's standard error."""
@@ -107,10 +109,11 @@ class SupervisedReporter:
         handle_request: Callable[[messages.FromSupervisor], None],
         store: Store,
         job: JobDescription,
+        work_directory: str,
     ) -> None:
         connection.setblocking(True)
         self._connection = connection
-        self._queue = SendQueue(connection, self._kill_node)
+        self._queue = SendQueue(connection, self._kill_node, get_backlog_path(work_directory))
         self._handle_request = handle_request
         self.logs = LogRecorder(store, job.job_id, job.group_count)
         self._text = UnconfirmedText(self.logs, self._queue.send)
@@ -147,16 +150,17 @@ class SupervisedReporter:
 
     def flush_lines(self) -> None:
         if self._lines:
-            batch, self._lines, self._line_bytes = messages.LinesBatch(self._lines), [], 0
-            self._text.send_text(batch)
+            items, self._lines, self._line_bytes = self._lines, [], 0
+            self._text.send_text(messages.LinesBatch(items, time.monotonic()))
 
     async def wait_for_lines(self) -> None:
         self.flush_lines()
-        await self._queue.wait_until_sent()
+        await self._queue.wait_until_saved()
 
     def print_error_text(self, text: messages.ErrorTextPrinted) -> None:
         self.flush_lines()
-        self._text.send_text(replace(text, serial=self._text.create_serial(text.rank)))
+        serial = self._text.create_serial(text.rank)
+        self._text.send_text(replace(text, serial=serial, sent_at=time.monotonic()))
 
     def report_status(self, status: JobStatus) -> None:
         if self._breakpoints or self._queue.queued_bytes <= MAX_LAUNCHER_BACKLOG_BYTES:
@@ -168,10 +172,13 @@ class SupervisedReporter:
         await self.logs.run()
 
     async def save_events(self, context: NodeContext) -> None:
-        await self._queue.wait_until_sent()
+        await self._queue.wait_until_saved()
 
     async def flush(self) -> None:
-        self._queue.stop_queuing()
+        try:
+            await self.wait_for_lines()  # The node may be killed while the next call blocks.
+        finally:
+            self._queue.stop_queuing()
         self.flush_lines()
         await self.logs.flush()
 
@@ -220,6 +227,7 @@ class StandaloneReporter:
             self._output.add, store, job.job_id, job.group_size, is_terminal=sys.stdout.isatty()
         )
         self._messages = LineWriter(functools.partial(write_all, sys.stderr.fileno()))
+        self._announcer = FailureAnnouncer(self._show_message)
 
     @property
     def is_behind(self) -> bool:
@@ -254,7 +262,7 @@ class StandaloneReporter:
         self._messages.add(text.text)
 
     def report_status(self, status: JobStatus) -> None:
-        pass
+        self._announcer.handle_status(status)
 
     async def run(self) -> None:
         await asyncio.gather(

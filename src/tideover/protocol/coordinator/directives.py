@@ -32,6 +32,9 @@ from tideover.protocol.messages import (
 )
 from tideover.protocol.records import Outcome
 
+# At the end of the uploads, a whole list would change once for each node.
+MAX_ENDED_EVIDENCE_GROUPS = 8
+
 
 @dataclass(eq=False)
 class Directives:
@@ -75,6 +78,7 @@ class Directives:
             log_position=None if tail.output else LogPosition(tail.index, tail.ballot),
             quarantined_ids=tuple(sorted(self._departures.quarantined_ids)),
             failure=(tail.run_index, failure) if failure else None,
+            ended_evidence_groups=self._list_ended_evidence_groups() if failure else (),
             run_index=tail.run_index,
             is_publication_paused=self._evacuation.pauses_publication,
         )
@@ -127,6 +131,14 @@ class Directives:
         for member in self._members.by_node.values():
             if member.sent_directive != directive:
                 self._send_directive(member, directive)
+
+    def _list_ended_evidence_groups(self) -> tuple[int, ...]:
+        active_groups: set[int] = set()
+        for member in self._members.ordered:
+            active_groups.update(member.state.evidence_groups)
+            active_groups.update(instance.group for instance in member.instances.values())
+        groups = [group for group in self._environment.groups if group not in active_groups]
+        return tuple(groups[:MAX_ENDED_EVIDENCE_GROUPS])
 
     def _send_directive(self, member: Member, directive: Directive) -> None:
         self._members.note_directive(member, directive)

@@ -73,6 +73,7 @@ class StatusView:
             store_interval_seconds=self._flush.get_interval(),
             sudden_loss_count=self._log.sudden_loss_count,
             message=(outcome and outcome.message) or self._describe_wait(state),
+            is_failing=state == "stopping" and self._termination.failure is not None,
             nodes=self._list_nodes(now),
         )
 
