@@ -173,11 +173,14 @@ enum { IDLE_RESULT, ACTIVE_RESULT, NO_WINDOW_RESULT };
 enum { MIN_PAUSE_NANOSECONDS = 16000, MAX_PAUSE_NANOSECONDS = 16000000, NO_WINDOW_NANOSECONDS = 50000000 };
 enum { MAX_SKIPPED_COUNT = 3 };
 
+static pthread_t progress_thread;
+static _Atomic int has_progress_thread;
+
 /* Polls while the program computes. A thread that waits in the engine serves the windows itself,
    but one that only makes short calls does not. The pause is an eighth of the idle time, so that
    a rank that sleeps stays far below the CPU share at which its agent takes it for computing. */
 static void *serve_windows(void *unused) {
-    for (long pause = MIN_PAUSE_NANOSECONDS, skipped_count = 0;;) {
+    for (long pause = MIN_PAUSE_NANOSECONDS, skipped_count = 0; has_progress_thread;) {
         nanosleep(&(struct timespec){.tv_nsec = pause}, NULL);
         int result = IDLE_RESULT;
         if (!client.entered_count || ++skipped_count > MAX_SKIPPED_COUNT)
@@ -185,17 +188,20 @@ static void *serve_windows(void *unused) {
         if (result == IDLE_RESULT) pause = pause < MAX_PAUSE_NANOSECONDS ? pause + pause / 8 : MAX_PAUSE_NANOSECONDS;
         else pause = result == ACTIVE_RESULT ? MIN_PAUSE_NANOSECONDS : NO_WINDOW_NANOSECONDS;
     }
+    return NULL;
 }
 
 int tideover_start_progress(void) {
-    static _Atomic int is_started;
-    if (atomic_exchange(&is_started, 1)) return 0;
-    pthread_t thread;
+    if (atomic_exchange(&has_progress_thread, 1)) return 0;
     sigset_t all_signals, previous_signals; /* The thread must not get the program's signals. */
     sigfillset(&all_signals);
     pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-    int error = pthread_create(&thread, NULL, serve_windows, NULL);
+    int error = pthread_create(&progress_thread, NULL, serve_windows, NULL);
     pthread_sigmask(SIG_SETMASK, &previous_signals, NULL);
-    is_started = !error;
+    has_progress_thread = !error;
     return error;
+}
+
+void tideover_stop_progress(void) {
+    if (atomic_exchange(&has_progress_thread, 0)) pthread_join(progress_thread, NULL);
 }

@@ -13,4 +13,7 @@ int tideover_call(const char *name, int64_t binding, const int64_t *arguments, i
 /* Starts the thread that serves windows, unless it runs. Returns 0 or an error number. */
 int tideover_start_progress(void);
 
+/* Waits for the end of that thread, which would keep the process alive after pthread_exit in main. */
+void tideover_stop_progress(void);
+
 #endif

@@ -6,9 +6,11 @@ from tideover.mpi.data_plane.cache import check_pointer, find_datatype, set_erro
 from tideover.mpi.data_plane.client import Call
 from tideover.mpi.data_plane.constants import (
     BUFFER_ERROR,
+    BYTE_HANDLE,
     COUNT_ERROR,
     IN_PLACE,
     IN_PLACE_ERROR,
+    OPEN_MPI_BINDING,
     POSITION_ERROR,
 )
 from tideover.mpi.data_plane.state import Datatype, Plane, Request, Route, Staging
@@ -54,6 +56,14 @@ def find_buffer_datatype(plane: Plane, address: int, count: int, handle: int) ->
     datatype = find_datatype(plane, handle)
     check_buffer(plane, address, count, datatype)
     return datatype
+
+
+@native
+def get_message_type(call: Call, count_index: int) -> int:
+    """Return the handle after that count. MPICH ignores it in an empty message or broadcast."""
+    if call.arguments[count_index] or call.binding & OPEN_MPI_BINDING:
+        return call.arguments[count_index + 1]
+    return BYTE_HANDLE
 
 
 @native

@@ -13,12 +13,14 @@ from tideover.mpi.data_plane.constants import (
     DATATYPE_ERROR,
     DATATYPE_KEY,
     GROUP_KEY,
+    OPEN_MPI_BINDING,
     OPERAND_ERROR,
     OPERATION_ERROR,
     OPERATION_KEY,
     PLAN_KEY,
     POINTER_ERROR,
     ROUTE_KEY,
+    Element,
 )
 from tideover.mpi.data_plane.control import ask_supervisor
 from tideover.mpi.data_plane.state import (
@@ -33,6 +35,9 @@ from tideover.mpi.data_plane.state import (
 )
 from tideover.native.functions import native
 from tideover.transport.engine.state import Plan
+from tideover.transport.messages import OperationCode
+
+_BYTE, _MAXLOC = int(Element.BYTE), int(OperationCode.MAXLOC)
 
 
 @native
@@ -119,13 +124,16 @@ def find_datatype(plane: Plane, handle: int) -> Datatype:
 
 
 @native
-def find_reduction(plane: Plane, handle: int, datatype: Datatype) -> Reduction:
+def find_reduction(plane: Plane, call: Call, handle: int, datatype: Datatype) -> Reduction:
     reduction = Reduction(fetch_value(plane, OPERATION_KEY, handle, 0, 0, 0))
     if not reduction or not is_committed(reduction.state):
         set_error(plane, OPERATION_ERROR, handle)
         return Reduction(0)
     if datatype and reduction.code and not datatype.operation_mask >> reduction.code & 1:
-        set_error(plane, OPERAND_ERROR, handle)
+        # Open MPI has every operation of an unsigned char for MPI_BYTE.
+        is_integer = datatype.element == _BYTE and call.binding & OPEN_MPI_BINDING != 0
+        if not is_integer or reduction.code >= _MAXLOC:
+            set_error(plane, OPERAND_ERROR, handle)
     return reduction
 
 

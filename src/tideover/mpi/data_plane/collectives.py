@@ -9,6 +9,7 @@ from tideover.mpi.data_plane.buffers import (
     WRITES,
     check_buffer,
     find_buffer_datatype,
+    get_message_type,
     load_integer,
     stage_buffer,
 )
@@ -128,7 +129,7 @@ def prepare_broadcast(plane: Plane, call: Call, route: Route) -> Request:
     check_root(plane, communicator, root)
     if root == PROC_NULL and not plane.error:
         return prepare_absence(plane, communicator, route)
-    datatype = find_buffer_datatype(plane, arguments[0], count, arguments[2])
+    datatype = find_buffer_datatype(plane, arguments[0], count, get_message_type(call, 1))
     if plane.error:
         return Request(0)
     request, size = create_request(plane, communicator), count * datatype.size

@@ -125,7 +125,7 @@ def prepare_reduction(plane: Plane, call: Call, route: Route) -> Request:
         if root == PROC_NULL and not plane.error:
             return prepare_absence(plane, communicator, route)
     datatype = find_datatype(plane, arguments[3])
-    reduction = find_reduction(plane, arguments[4], datatype)
+    reduction = find_reduction(plane, call, arguments[4], datatype)
     is_inter = bool(communicator) and is_between_groups(call, communicator)
     if is_inter and algorithm >= SCAN:
         set_error(plane, INTERCOMMUNICATOR_ERROR, 0)
@@ -343,7 +343,7 @@ def reduce_locally(plane: Plane, call: Call) -> bool:
     """(input, output, count, datatype, operation). Return whether `call` has a callback to run."""
     arguments = call.arguments
     count, datatype = arguments[2], find_datatype(plane, arguments[3])
-    reduction = find_reduction(plane, arguments[4], datatype)
+    reduction = find_reduction(plane, call, arguments[4], datatype)
     check_buffer(plane, arguments[0], count, datatype)
     check_buffer(plane, arguments[1], count, datatype)
     if count and arguments[0] == arguments[1]:

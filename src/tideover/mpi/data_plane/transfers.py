@@ -5,6 +5,7 @@ from tideover.mpi.data_plane.buffers import (
     READS,
     copy_stagings,
     find_buffer_datatype,
+    get_message_type,
     is_contiguous,
     stage_buffer,
     store_integer,
@@ -141,7 +142,8 @@ def start_transfer(plane: Plane, call: Call, route: Route) -> Request:
     arguments = call.arguments
     address, count, peer, tag = arguments[0], arguments[1], arguments[3], arguments[4]
     communicator = find_communicator(plane, arguments[5])
-    datatype = find_buffer_datatype(plane, address, 0 if peer == PROC_NULL else count, arguments[2])
+    handle = get_message_type(call, 1)
+    datatype = find_buffer_datatype(plane, address, 0 if peer == PROC_NULL else count, handle)
     _check_envelope(plane, communicator, peer, tag, route.variant == RECEIVE_MODE)
     if plane.error:
         return Request(0)
@@ -182,8 +184,8 @@ def start_exchange(plane: Plane, call: Call, route: Route) -> Request:
         arguments[buffer_index],
         0 if source == PROC_NULL else arguments[buffer_index + 1],
     )
-    send_type = find_buffer_datatype(plane, arguments[0], send_count, arguments[2])
-    datatype = find_buffer_datatype(plane, address, count, arguments[buffer_index + 2])
+    send_type = find_buffer_datatype(plane, arguments[0], send_count, get_message_type(call, 1))
+    datatype = find_buffer_datatype(plane, address, count, get_message_type(call, buffer_index + 1))
     _check_envelope(plane, communicator, destination, arguments[4], False)
     _check_envelope(plane, communicator, source, arguments[envelope_index + 1], True)
     if plane.error:
@@ -247,7 +249,7 @@ def start_matched_receive(plane: Plane, call: Call) -> Request:
     elif not is_null:
         set_error(plane, MESSAGE_ERROR, handles[0])
     count = 0 if is_null else arguments[1]
-    datatype = find_buffer_datatype(plane, arguments[0], count, arguments[2])
+    datatype = find_buffer_datatype(plane, arguments[0], count, get_message_type(call, 1))
     if plane.error:
         return Request(0)
     if is_null:

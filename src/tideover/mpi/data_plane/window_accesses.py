@@ -113,7 +113,7 @@ def _parse_access(plane: Plane, call: Call, variant: int, access: _Access) -> No
         access.operation = states.REPLACE
     if operation != constants.NO_OP_HANDLE and operation != constants.REPLACE_HANDLE:
         reduction = find_reduction(
-            plane, operation, target.datatype if target.size else Datatype(0)
+            plane, call, operation, target.datatype if target.size else Datatype(0)
         )
         access.operation = reduction.code if reduction else 0
         if not access.operation:

@@ -20,9 +20,10 @@ MESSAGE = struct.Struct("<4q")
 
 
 class Process:
-    """Only one process of a rank `communicates`. Others, such as its children, make queries.
+    """Only one process of a rank `communicates`. Others, such as its children, make local calls.
 
     Attributes:
+        control_plane: The rank's if it `communicates`, or else a copy.
         control: The socket of its requests, while it is attached to this incarnation.
     """
 
@@ -36,7 +37,7 @@ class Process:
         arena: Arena | None,
     ) -> None:
         """`identity` is the pid, the address of the client's variables and their token."""
-        self.rank, self.communicates = rank, communicates
+        self.rank, self.communicates, self.control_plane = rank, communicates, control_plane
         self.pid, self.client_address, self.token = identity
         self.memory = ProcessMemory(self.pid)
         self.arena = arena or Arena(settings, rank, communicates)

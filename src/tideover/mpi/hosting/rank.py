@@ -25,16 +25,8 @@ from tideover.transport.shared_memory import GroupChannels
 
 # The standard streams, the engine's four, and one being received. Each local rank adds a doorbell.
 _BASE_DESCRIPTOR_COUNT = 8
-# The handlers that change no table, and that another process of the rank may therefore call.
-_QUERY_ROUTINES = frozenset(
-    (
-        *("Initialized", "Finalized", "Abort", "Query_thread", "Get_version", "Error_string"),
-        *("Get_library_version", "Get_processor_name", "Error_class", "Comm_rank", "Comm_size"),
-        *("Comm_test_inter", "Comm_get_name", "Comm_compare", "Topo_test", "Cartdim_get"),
-        *("Cart_get", "Cart_rank", "Cart_coords", "Cart_shift", "Group_rank", "Group_size"),
-        *("Type_size", "Type_get_extent", "Type_get_true_extent", "Type_get_envelope"),
-    )
-)
+# The handlers of these routines use state that only the owner has.
+_OWNER_PREFIXES = "Init_thread", "File_", "Win_"
 
 
 class Rank:
@@ -91,7 +83,8 @@ class Rank:
     def _add_process(self, identity: tuple[int, int, int], is_owner: bool) -> Process:
         settings, channels = self._settings, self._channels
         arena = self._unused_arena if is_owner else None
-        process = Process(settings, self.rank, self.control_plane, identity, is_owner, arena)
+        control_plane = self.control_plane if is_owner else self._copy_control_plane()
+        process = Process(settings, self.rank, control_plane, identity, is_owner, arena)
         self.processes.append(process)
         if not is_owner:
             return process
@@ -109,6 +102,12 @@ class Rank:
             peer_rank, doorbell = settings.first_rank + index, channels.get_doorbell(index)
             process.queue_notice(constants.DOORBELL_NOTICE, peer_rank, 0, doorbell)
         return process
+
+    def _copy_control_plane(self) -> calls.ControlPlane:
+        """As after a fork, a child has the rank's objects, and its changes are its own."""
+        if self.owner is not None:
+            self.owner.cache.report_states(is_engine_stopped=False)
+        return self.control_plane.copy()
 
     @property
     def engine(self) -> Engine | None:
@@ -146,8 +145,8 @@ class Rank:
     def handle_message(self, process: Process, kind: int, argument: int) -> None:
         process.arena.select()
         engine = process.plane.engine
-        if self.owner is not None and constants.CACHE_REQUEST <= kind <= constants.ERROR_REQUEST:
-            self.owner.cache.report_states(is_engine_stopped=process is self.owner)
+        if constants.CACHE_REQUEST <= kind <= constants.ERROR_REQUEST:
+            process.cache.report_states(is_engine_stopped=True)
         match kind:
             case constants.ATTACH_REQUEST:
                 process.open_notice_socket()
@@ -190,30 +189,31 @@ class Rank:
 
     def _add_route(self, process: Process, name: str) -> None:
         route = process.cache.add_route(process.plane.missing_key.first, name)
-        is_local = constants.FIRST_NATIVE_ROUTE <= route.kind < constants.FIRST_COMMUNICATING_ROUTE
-        if process.communicates or is_local or name.removesuffix("_c") in _QUERY_ROUTINES:
+        needs_owner = name in ("Init", "Finalize") or name.startswith(_OWNER_PREFIXES)
+        needs_owner |= route.kind >= constants.FIRST_COMMUNICATING_ROUTE
+        if process.communicates or not needs_owner:
             process.send_reply(route)
         else:
             self.fail(
                 f"Process {process.pid} of rank {self.rank} called MPI_{name}, but another process "
                 "of that rank has used MPI. A child process, or a second program, may only make "
-                "queries such as MPI_Comm_rank."
+                "local calls such as MPI_Comm_rank."
             )
 
     def _run_handler(self, process: Process, stage: Stage, kind: int) -> calls.Outcome:
         try:
             if kind == constants.CALL_REQUEST and stage.name[:5] == "File_" and stage.arguments:
                 process.cache.files.report_state(stage.arguments[0])
-                outcome = self.control_plane.handle_call(stage)
+                outcome = process.control_plane.handle_call(stage)
                 process.cache.files.load_state(stage.arguments[0])
                 return outcome
             if kind == constants.CALL_REQUEST:
-                return self.control_plane.handle_call(stage)
+                return process.control_plane.handle_call(stage)
             error_class, text = messages.describe_error(process.plane)
             if stage.is_nested:
                 return error_class
             communicator = process.plane.error_communicator
-            return self.control_plane.handle_error(stage, error_class, communicator, text)
+            return process.control_plane.handle_error(stage, error_class, communicator, text)
         except ProcessLookupError:
             raise
         except OSError as error:
@@ -255,10 +255,10 @@ class Rank:
         self._host.report_blocked(self.rank, description)
 
     def save(self, channel_memory: mmap.mmap, payloads: PayloadWriter) -> SavedRank:
-        if self.owner is not None:
-            self.owner.cache.report_states(is_engine_stopped=True)
-            for handle in self.owner.cache.files.files:
-                self.owner.cache.files.report_state(handle)
+        for process in self.processes:
+            process.cache.report_states(is_engine_stopped=True)
+            for handle in process.cache.files.files:
+                process.cache.files.report_state(handle)
         processes = [
             SavedProcess(
                 process.pid,
@@ -267,6 +267,7 @@ class Rank:
                 save_engine(process.plane, process.cache, payloads)
                 if process.communicates
                 else None,
+                b"" if process.communicates else process.control_plane.save(),
             )
             for process in self.processes
             if process.read_client() is not None
@@ -300,6 +301,8 @@ class Rank:
             process = self._add_process(identity, item.engine is not None)
             if item.engine is not None:
                 restore_engine(process.plane, process.cache, item.engine, payloads)
+            elif item.tables:
+                process.control_plane.restore(item.tables)
             process.write_client("engine", 0)
 
     def close(self) -> None:

@@ -149,12 +149,16 @@ class SavedEngine(Struct):
 
 
 class SavedProcess(Struct):
-    """A process whose client has attached. `engine` is None if it only makes queries."""
+    """A process whose client has attached. One that cannot communicate has no `engine`.
+
+    It has its own `tables`, except in version 3.
+    """
 
     pid: int
     client_address: int
     token: int
     engine: SavedEngine | None
+    tables: bytes = b""
 
 
 class SavedRank(Struct):

@@ -3,10 +3,12 @@
 The scratch memory of an outcome has the handler's state, its data, and then any nested call.
 """
 
+import contextlib
 import ctypes
+import os
 import struct
 import zlib
-from collections.abc import Hashable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from typing import TypeVar
 
 from tideover.mpi.calls import Callback, Invoke, Scratch
@@ -23,6 +25,7 @@ from tideover.support.alignment import round_up
 from tideover.support.libc import PAGE_SIZE, read_memory, write_memory
 
 Remote = TypeVar("Remote", bound=Structure)
+Result = TypeVar("Result")
 
 _ALIGNMENT = 16
 _CONTINUATION = struct.Struct(f"<{CONTINUATION_SIZE // 8}q")
@@ -36,8 +39,19 @@ class ProcessMemory:
     def __init__(self, pid: int) -> None:
         self.pid = pid
 
+    def _transfer(self, function: Callable[..., Result], *arguments: object) -> Result:
+        """Once the main thread has exited, only the id of another one names the memory."""
+        try:
+            return function(self.pid, *arguments)
+        except ProcessLookupError:
+            with contextlib.suppress(FileNotFoundError):
+                for name in os.listdir(f"/proc/{self.pid}/task"):
+                    with contextlib.suppress(ProcessLookupError):
+                        return function(int(name), *arguments)
+            raise
+
     def read(self, address: int, size: int) -> bytes:
-        return read_memory(self.pid, address, size)
+        return self._transfer(read_memory, address, size)
 
     def read_string(self, address: int) -> bytes:
         text = b""
@@ -47,7 +61,7 @@ class ProcessMemory:
         return text.partition(b"\0")[0]
 
     def write(self, address: int, data: bytes) -> None:
-        write_memory(self.pid, address, data)
+        self._transfer(write_memory, address, data)
 
     def read_structure(self, structure_class: type[Remote], address: int) -> Remote:
         """Return a local copy."""

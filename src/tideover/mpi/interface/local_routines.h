@@ -11,6 +11,34 @@ static int run_Abort(int64_t binding, const int64_t *arguments) {
     return tideover_call("Abort", binding, arguments, 2);
 }
 
+/* A fork inherits this and an exec clears it, like the state of a real library. Until it is set,
+   the two queries attach no engine, so a serial tool does not become the rank's MPI process. */
+static _Atomic int has_called_init;
+
+static int run_Init(int64_t binding, const int64_t *arguments) {
+    has_called_init = 1;
+    return tideover_call("Init", binding, arguments, 4);
+}
+
+static int run_Init_thread(int64_t binding, const int64_t *arguments) {
+    has_called_init = 1;
+    return tideover_call("Init_thread", binding, arguments, 6);
+}
+
+static int query_state(const char *name, int64_t binding, const int64_t *arguments) {
+    if (has_called_init || !arguments[0]) return tideover_call(name, binding, arguments, 1);
+    return *(int *)arguments[0] = 0;
+}
+
+#define run_Initialized(binding, arguments) query_state("Initialized", binding, arguments)
+#define run_Finalized(binding, arguments) query_state("Finalized", binding, arguments)
+
+static int run_Finalize(int64_t binding, const int64_t *arguments) {
+    int result = tideover_call("Finalize", binding, arguments, 0);
+    if (!result) tideover_stop_progress();
+    return result;
+}
+
 static int run_Get_address(int64_t binding, const int64_t *arguments) {
     *(int64_t *)arguments[1] = arguments[0];
     return 0;

@@ -346,7 +346,10 @@ _INTERNAL = {
 }
 # local_routines.h has a function `run_NAME` for each, which takes the converted arguments.
 LOCAL_NAMES = frozenset(
-    ("Abort", "Get_address", "Address", "Alloc_mem", "Free_mem", "Grequest_start")
+    (
+        *("Abort", "Get_address", "Address", "Alloc_mem", "Free_mem", "Grequest_start"),
+        *("Init", "Init_thread", "Initialized", "Finalized", "Finalize"),
+    )
 )
 
 _PARAMETER = re.compile(r"(c:|@)?([>&]?)(\w+)([?!]?)(?:\[(\w*)\])?")

@@ -68,7 +68,7 @@ def create_control_plane(rank: int, rank_count: int, group_size: int) -> Control
 
 class RankControlPlane:
     def __init__(self, rank: int, rank_count: int, group_size: int) -> None:
-        self._rank_count, self._group_size = rank_count, group_size
+        self._rank, self._rank_count, self._group_size = rank, rank_count, group_size
         self._tables = create_tables(rank, rank_count)
         self._pool = Pool(self._tables)
 
@@ -160,6 +160,11 @@ class RankControlPlane:
         if operation is None or not operation.function:
             return None
         return OperationDescriptor(operation.adapter, operation.function, operation.is_commutative)
+
+    def copy(self) -> ControlPlane:
+        result = RankControlPlane(self._rank, self._rank_count, self._group_size)
+        result.restore(self.save())
+        return result
 
     def save(self) -> bytes:
         return encode_tables(self._tables)
