@@ -71,6 +71,35 @@ def test_failed_command_stops_the_job_by_name(job, option):
     assert job.launcher.stdout == ("model\n" * 3 if option == "--post" else "")
 
 
+def test_resume_accepts_a_corrected_post_command(job):
+    """KB-45"""
+    options = ["-n", 1, "--spares", 0, *gated.LONG_FAILURE_TIMEOUT]
+    program = ["sh", "-c", "echo 1 >result"]
+    assert job.start(*options, "--post", "cp misspelled merged", *program).wait() == 1
+    job.start(*options, "--post", "cp result merged", *program)
+    job.finish()
+    assert job.read_output() == {"result": b"1\n", "merged": b"1\n"}
+    assert job.start(*options, "--post", "true", *program).wait() == 1
+    assert '--post: expected "cp result merged"' in job.launcher.stderr
+
+
+@pytest.mark.parametrize(("gate_index", "expected"), [(0, b"1\nnew\n"), (1, b"1\nold\nnew\n")])
+def test_corrected_post_command_replaces_or_follows_that_of_the_image(job, gate_index, expected):
+    """The job stops in the program, or in the first command."""
+    options = ["-n", 1, "--spares", 0, *gated.LONG_FAILURE_TIMEOUT]
+    program = ["sh", "-c", f"echo 1 >result; {GATE} 0"]
+    job.gates.open_count = gate_index
+    job.start(*options, "--post", f"echo old >>result; {GATE} 1; false", *program)
+    job.wait_until(lambda: gate_index in job.gates.arrivals, "the gate")
+    job.run_command("stop")
+    assert job.launcher.wait() == 130, job.launcher.stderr
+    assert job.start(*options, "--post", "true", "true").wait() == 1
+    job.gates.open_count = 2
+    job.start(*options, "--post", "echo new >>result", *program)
+    job.finish()
+    assert job.read_output() == {"result": expected}
+
+
 def test_post_command_does_not_follow_a_failed_program(job):
     job.start(*LAYOUT, "--spares", 0, "--post", "echo post", "sh", "-c", "exit $((PMI_RANK / 2))")
     assert job.launcher.wait() == 1

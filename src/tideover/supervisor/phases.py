@@ -20,6 +20,8 @@ _NICE = shutil.which("nice", path=os.defpath) or "nice"
 _SETSID = shutil.which("setsid", path=os.defpath) or "setsid"
 # Exists from the start of a command until its success, with its option and then its exit status.
 _RESULT_PATH = Path(RUNTIME_DIRECTORY, "phase")
+# The text of `--post` is in no process until it starts, so a resume can correct it.
+_PENDING_PATH, _STARTED_PATH = (Path(RUNTIME_DIRECTORY, name) for name in ("post", "started-post"))
 # A variable of the shell may be one of the program's too, so each has a prefix.
 _FUNCTIONS = """
 wait_until() {{
@@ -31,8 +33,17 @@ wait_until() {{
 wait_for_file() {{ wait_until [ -e "$1" ]; }}
 has_group_ended() {{ ! kill -s 0 -- "-$1" 2>/dev/null; }}
 run_command() {{
-  (unset {variables}; cd {directory} && exec {setsid} {shell} -c -- "$2") </dev/null
-  set -- "$1" $?
+  (unset {variables}; cd {directory} && exec {setsid} {shell} -c -- "$1") </dev/null
+}}
+run_pending_commands() {{
+  set -- 1
+  while [ -e {pending} ] && command -p mv -f {pending} {started}; do
+    run_command "$(command -p cat {started})"
+    set -- $?
+  done
+  return $1
+}}
+record_result() {{
   [ $2 = 0 ] || {{ echo "$1 $2" >{result}; exit 1; }}
   command -p rm {result}
 }}
@@ -64,6 +75,8 @@ def wrap_command(
         setsid=_SETSID,
         shell=SHELL,
         result=_RESULT_PATH,
+        pending=_PENDING_PATH,
+        started=_STARTED_PATH,
     )
     lines = [functions]
 
@@ -78,8 +91,8 @@ def wrap_command(
     if pre_command and rank:
         lines.append(f"wait_for_file {PHASE_DIRECTORY}/ready")
     elif pre_command:
-        lines.append(f"echo --pre >{_RESULT_PATH}; run_command --pre {shlex.quote(pre_command)}")
-        lines.append(f": >{PHASE_DIRECTORY}/ready")
+        lines.append(f"echo --pre >{_RESULT_PATH}; run_command {shlex.quote(pre_command)}")
+        lines.append(f"record_result --pre $?; : >{PHASE_DIRECTORY}/ready")
     if not post_command:
         lines.append('exec "$@"')
     elif rank:
@@ -90,9 +103,23 @@ def wrap_command(
             f"do wait_for_file {PHASE_DIRECTORY}/$tideover_rank; done"
         )
         lines += [_PROGRAM, f"echo --post >{_RESULT_PATH}"]
-        text = f"tideover_rank=0; {loop}; run_command --post {shlex.quote(post_command)}"
+        text = f"tideover_rank=0; {loop}; run_pending_commands; record_result --post $?"
         lines.append(run_after_rank(text))
     return [SHELL, "-c", "\n".join(lines), "tideover", *_create_env_prefix(environment), *words]
+
+
+def write_post_command(settings: GroupSettings, *, is_restored: bool) -> None:
+    """Make rank 0 run the present `--post`, after any other one that the image has started.
+
+    An image of format version 3 has neither file, since its shell holds the text.
+    """
+    if settings.group or not settings.post_command:
+        return
+    text = os.fsencode(settings.post_command)
+    if _STARTED_PATH.exists() and _STARTED_PATH.read_bytes() == text:
+        _PENDING_PATH.unlink(missing_ok=True)
+    elif not is_restored or _STARTED_PATH.exists() or _PENDING_PATH.exists():
+        _PENDING_PATH.write_bytes(text)
 
 
 def _create_env_prefix(environment: Mapping[str, str]) -> list[str]:
@@ -110,6 +137,9 @@ def describe_failure(settings: GroupSettings, *, has_ended: bool) -> str | None:
     """Return how a command has failed, if one has. `has_ended` says that no process is left."""
     if settings.group or not (settings.pre_command or settings.post_command):
         return None
+    if has_ended and _PENDING_PATH.exists() and _STARTED_PATH.exists():
+        earlier_command = os.fsdecode(_STARTED_PATH.read_bytes())
+        return f"--post cannot be changed, since {earlier_command!r} has ended; resume with that"
     try:
         words = _RESULT_PATH.read_text().split()
     except FileNotFoundError:

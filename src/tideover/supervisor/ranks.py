@@ -21,7 +21,7 @@ from tideover.sandbox.sandbox import Sandbox
 from tideover.sandbox.settings import RUNTIME_DIRECTORY
 from tideover.supervisor import messages
 from tideover.supervisor.binding import CoreBinding
-from tideover.supervisor.phases import wrap_command
+from tideover.supervisor.phases import wrap_command, write_post_command
 from tideover.supervisor.pieces import GroupReader, GroupState, GroupWriter
 from tideover.supervisor.shared_memory_files import link_host_entries, move_temporary_files
 from tideover.supervisor.stdin import StdinPipe
@@ -116,6 +116,7 @@ class RankTrees:
         for command in settings.commands:
             texts += (*command.words, *command.variables.values())
         link_host_entries(settings.files, texts)
+        write_post_command(settings, is_restored=False)
         for index, streams in enumerate(self.streams):
             rank, command = settings.first_rank + index, settings.commands[index]
             variables = self._mpi.get_environment(rank) | _create_launcher_variables(
@@ -152,6 +153,7 @@ class RankTrees:
             streams = {run.section: functools.partial(sections.iterate_stream, run) for run in runs}
             self._mpi.restore(reader.get_section("mpi"), streams)
         self._sandbox.share_file_digests()
+        write_post_command(self._settings, is_restored=True)
         self.is_frozen = True
         self.binding.suspend()
 

@@ -5,6 +5,7 @@ ends some reads at its cached size of a file, which another group may have exten
 """
 
 import contextlib
+import ctypes
 import errno
 import os
 import stat
@@ -62,7 +63,9 @@ SIZED_CALLS: dict[int, int] = {
 }
 _OPENING_CALLS = (Call.CREAT, Call.OPEN, Call.OPENAT)
 _REMOVING_CALLS = (Call.RMDIR, Call.UNLINK, Call.UNLINKAT)
-_AT_FDCWD = -100
+# The index of the new owner, which the new group follows.
+_OWNER_INDICES: dict[int, int] = {Call.CHOWN: 1, Call.FCHOWN: 1, Call.LCHOWN: 1, Call.FCHOWNAT: 2}
+_AT_FDCWD, _UNCHANGED_ID = -100, -1
 
 
 def refresh_size(tid: int, registers: Registers) -> int | None:
@@ -101,6 +104,8 @@ def check_write(tid: int, registers: Registers) -> int | RepeatedCall:
         return _change_mount_point(tid, registers)
     if result in (-errno.ELOOP, -errno.EEXIST) and number in (Call.OPEN, Call.OPENAT):
         return _open_own_segment(tid, registers)
+    if result in (-errno.EPERM, -errno.EINVAL) and number in _OWNER_INDICES:
+        return _keep_owner(registers)
     if result not in (-errno.EROFS, -errno.EXDEV):
         return result
     path = resolve_path(tid, registers, *WRITING_CALLS[number])
@@ -151,6 +156,20 @@ def _open_own_segment(tid: int, registers: Registers) -> int | RepeatedCall:
             if not is_same(path):
                 return RepeatedCall(registers.arguments)
     return registers.result
+
+
+def _keep_owner(registers: Registers) -> int | RepeatedCall:
+    """All files belong to the job's user, so a permitted change succeeds without an effect.
+
+    A user namespace hides the user's further groups, so each group is permitted.
+    """
+    index, arguments = _OWNER_INDICES[registers.call_number], registers.arguments
+    user_id, group_id = map(registers.get_int_argument, (index, index + 1))
+    if user_id == group_id == _UNCHANGED_ID:
+        return registers.result
+    if os.geteuid() and user_id not in (_UNCHANGED_ID, ctypes.c_int32(os.geteuid()).value):
+        return -errno.EPERM
+    return RepeatedCall((*arguments[:index], _UNCHANGED_ID, _UNCHANGED_ID, *arguments[index + 2 :]))
 
 
 def _has_permission(path: bytes) -> bool:

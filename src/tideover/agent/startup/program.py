@@ -23,6 +23,8 @@ _GENERATED_DIRECTORY = re.compile(
 )
 EXPORTED_KEY_PREFIX = "the value of -x "
 EXPORTED_KEY_FORMAT_VERSION = 4  # A job that an earlier format has created lacks those keys.
+POST_KEY = "--post"
+POST_FILE_FORMAT_VERSION = 4  # The images of an earlier format hold the text of that command.
 INPUT_KEY_PATTERN = re.compile(r"input file (?P<index>\d+) \((?P<name>.*)\)", re.DOTALL)
 
 
@@ -119,7 +121,7 @@ def compute_identity(
         identity[f"-n of command {item.command.index + 1}"] = str(item.rank_count)
     for name, value in program.exported_variables.items():
         identity[EXPORTED_KEY_PREFIX + name] = _hash_value(value)
-    phases = {"--pre": program.pre_command, "--post": program.post_command}
+    phases = {"--pre": program.pre_command, POST_KEY: program.post_command}
     identity |= {option: text for option, text in phases.items() if text}
     inputs = [
         item for item in iterate_inputs(input_files) if os.path.realpath(item[1]) not in log_paths

@@ -22,7 +22,12 @@ from tideover.agent.startup.cpu_features import (
 )
 from tideover.agent.startup.input_comparison import compare_identities, list_log_names
 from tideover.agent.startup.preflight import check_address
-from tideover.agent.startup.program import compute_identity, describe_differences
+from tideover.agent.startup.program import (
+    POST_FILE_FORMAT_VERSION,
+    POST_KEY,
+    compute_identity,
+    describe_differences,
+)
 from tideover.agent.startup.rank_environment import NATIVE_LEVEL
 from tideover.errors import ConfigurationError, CorruptDataError, StoreError
 from tideover.protocol.records import FORMAT_VERSION, SANDBOX_KEY, JobDescription, Record
@@ -85,6 +90,7 @@ def register_job(
     """Create record 0 from `proposed` if it is absent, and return the job's description.
 
     A job from `--restart-from` that has ended before it saved a step takes the proposed program.
+    Any job that has stopped or failed before all ranks had exited takes the proposed `--post`.
     With the node's `settings`, logs and the like in an `--input` directory may differ.
 
     Raises:
@@ -110,17 +116,19 @@ def register_job(
             "the job exists in the store, and was not started with this --restart-from; nothing "
             "was changed. Choose another --job, or discard its state with --fresh."
         )
-    tail = log.read_tail() if job.origin else None
+    tail = log.read_tail() if job.origin or POST_KEY in job.identity else None
     identity = tail.identity if tail and tail.identity else job.identity
     is_correctable = proposed.origin is not None and tail is not None and is_unstarted(log, tail)
     is_correctable = is_correctable and _keeps_directories(identity, proposed.identity)
     job = replace(job, identity=identity)
+    if tail and _has_correctable_post(job, tail) and POST_KEY in proposed.identity:
+        job = replace(job, identity=identity | {POST_KEY: proposed.identity[POST_KEY]})
     if is_correctable:
         differences = []
     elif settings:
         differences = compare_identities(job, proposed.identity, settings)
     else:
-        differences = describe_differences(identity, proposed.identity)
+        differences = describe_differences(job.identity, proposed.identity)
     check_equal_jobs(job, proposed, differences, is_extensible=lambda: _has_readable_commit(log))
     if settings and Check.SOFTWARE not in settings.ignored_checks and not settings.is_local_node:
         is_new = bool(tail and is_correctable)
@@ -129,11 +137,18 @@ def register_job(
         logs = RankLogWriter(store, job.job_id)
         logs.add(Marker(time.time(), f"{RERUN_MARKER_PREFIX}{tail.index}"))
         logs.flush()
-        if identity != proposed.identity:
-            log.append(tail.with_identity(proposed.identity))
-            # Another node's record may have taken the slot.
-            return register_job(store, proposed, settings)
+        job = replace(job, identity=proposed.identity)
+    if tail and job.identity != identity:
+        log.append(tail.with_identity(job.identity))
+        # Another node's record may have taken the slot.
+        return register_job(store, proposed, settings)
     return job
+
+
+def _has_correctable_post(job: JobDescription, tail: Record) -> bool:
+    is_resumable = tail.kind == "stop" and not (tail.output or tail.failure)
+    has_post_file = job.initial_format_version >= POST_FILE_FORMAT_VERSION
+    return is_resumable and has_post_file and POST_KEY in job.identity
 
 
 def _keeps_directories(identity: dict[str, str], proposed: dict[str, str]) -> bool:
