@@ -260,6 +260,7 @@ def test_load_that_stops_after_its_use_of_a_core_moves_within_96_seconds(busy_se
     job.join("stuck")
     job.kill("node-3")
     job.run_round()
+    assert job.confirm_append().kind == "attempt"
     job.report_instance("stuck", phase="loading")
     job.join("healthy")
     for seconds in range(96):

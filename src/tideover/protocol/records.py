@@ -36,6 +36,7 @@ RecordKind = Literal[
     "revoke",
     "abandon",
     "eviction",
+    "attempt",
     "output",
     "stop_request",
     "failure",
@@ -187,6 +188,30 @@ class FaultCounts(msgspec.Struct, frozen=True):
     stall_eviction_count: int = 0
 
 
+class FailedAttempts(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """What has ended the attempts of this run since the job last advanced.
+
+    Attributes:
+        failure_count: The crashes and hangs. The highest step of any is `failed_step`, and the
+            newest commit at the first has `first_cut_number`.
+        has_hang: One of them is a step timeout.
+        commit_failure_count: The crashes and hangs since the commit of `last_cut_number`.
+        loss_counts: Each group's unwarned losses of a node, with no commit after `loss_cut_number`.
+        is_unwarned: With `loss_counts`, every group has a node, and neither those nor the
+            coordinator depart. So a group that the next coordinator misses is such a loss.
+    """
+
+    failure_count: int = 0
+    failed_step: int = 0
+    first_cut_number: int = 0
+    has_hang: bool = False
+    commit_failure_count: int = 0
+    last_cut_number: int = 0
+    loss_counts: dict[int, int] = msgspec.field(default_factory=dict)
+    loss_cut_number: int = 0
+    is_unwarned: bool = False
+
+
 class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """One slot of the log.
 
@@ -233,6 +258,7 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     failure: JobFailure | None = None
     fault_counts: FaultCounts | None = None
     has_unsaved_steps: bool = False
+    failed_attempts: FailedAttempts | None = None
 
     @property
     def ballot(self) -> Ballot:
@@ -268,7 +294,11 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         if self.outcome is None:
             return record
         return replace(
-            record, run_index=self.run_index + 1, fault_counts=None, has_unsaved_steps=False
+            record,
+            run_index=self.run_index + 1,
+            fault_counts=None,
+            has_unsaved_steps=False,
+            failed_attempts=None,
         )
 
     def with_commit(self, commit: Commit, keep: KeepPolicy | None = None) -> "Record":
@@ -309,6 +339,10 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     def with_fault_counts(self, fault_counts: FaultCounts) -> "Record":
         """Return the next record, from which an elected coordinator continues `fault_counts`."""
         return replace(self._create_next("eviction"), fault_counts=fault_counts)
+
+    def with_failed_attempts(self) -> "Record":
+        """Return the next record, which only has the coordinator's current `failed_attempts`."""
+        return self._create_next("attempt")
 
     def with_revocation(self, fallback: Commit | None = None) -> "Record":
         """Return the next record, which revokes the newest commit.

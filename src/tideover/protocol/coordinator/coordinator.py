@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from tideover.protocol import events, history
 from tideover.protocol.coordinator.adoption import Adoption
+from tideover.protocol.coordinator.attempts import Attempts
 from tideover.protocol.coordinator.cache_room import CacheRoom
 from tideover.protocol.coordinator.capacity import CapacityWait
 from tideover.protocol.coordinator.checkpoint import Checkpoints
@@ -97,6 +98,7 @@ class Coordinator:
         self._pacer = RoundPacer(parameters.heartbeat_seconds, now)
         self._store_usable_at = now
         self._has_ended = False
+        self._follows_loss = failed_leader is not None and not are_holders_gone
 
         # What the coordinator knows.
         self._environment = environment = Environment(parameters, leader, output, now)
@@ -146,9 +148,10 @@ class Coordinator:
         self._loss_bound = loss_bound = LossBound(
             environment, members, log, redundancy, rank_map, checkpoints
         )
+        self._attempts = Attempts(environment, members, log, rank_map, termination)
         self._failures = Failures(
-            environment, members, log, costs, rank_map, hosts, departures, checkpoints, takeovers,
-            recovery, termination,
+            environment, members, self._attempts, costs, rank_map, hosts, departures, checkpoints,
+            takeovers, recovery, termination,
         )  # fmt: skip
         self._flush = flush = Flush(environment, members, log, inventory, reader)
         room = CacheRoom(environment, members, log, rank_map, checkpoints, flush)
@@ -339,6 +342,9 @@ class Coordinator:
         if not self._adoption.finish_if_complete():
             return False
         self._recovery.adopt_plan()
+        if self._follows_loss:
+            self._follows_loss = False
+            self._attempts.count_missing_groups()
         self._reader.request_scan()
         if not self._recovery.is_first_start:
             tail = self._log.tail
@@ -419,6 +425,7 @@ class Coordinator:
         checkpoints.collect_captures()
         self._loss_bound.update_pauses()
         self._lost_work.update_progress()
+        self._attempts.reset_passed_counts()
         if output_commit is None:
             termination.withdraw_finish()
         else:
@@ -438,6 +445,8 @@ class Coordinator:
             termination.record_decisions()
         self._order_transfers(output_commit)
         self._retention.collect_garbage()
+        if termination.outcome is None:
+            self._attempts.record_counts()
         self._record_outcome()
         self._directives.send_directives()
 
@@ -534,6 +543,8 @@ class Coordinator:
             self._departures.note_exit(member)
         if self._is_supervising():
             self._departures.note_loss(member)
+            if member.is_safe and (groups := self._map.list_groups(member)):
+                self._attempts.count_losses(groups, f"{member.node_id} is lost: {reason}")
             self._recovery.remove_node(member, reason)
 
     def _is_supervising(self) -> bool:

@@ -6,13 +6,13 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from tideover.protocol.coordinator.attempts import MAX_ATTEMPTS, Attempts
 from tideover.protocol.coordinator.checkpoint import Checkpoints
 from tideover.protocol.coordinator.costs import Costs
 from tideover.protocol.coordinator.departures import Departures
 from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.coordinator.hosts import Hosts
 from tideover.protocol.coordinator.load_failures import LoadFailures
-from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Member, Members
 from tideover.protocol.coordinator.plan import RankMap
 from tideover.protocol.coordinator.recovery import Recovery
@@ -24,9 +24,6 @@ from tideover.protocol.messages import Failure, LinkFailure, Progress
 from tideover.protocol.records import Outcome
 from tideover.protocol.steps import Stage
 
-MAX_ATTEMPTS = 3
-# A program that fails whenever it saves passes the step of its last failure, but commits nothing.
-MAX_ATTEMPTS_WITHOUT_COMMIT = 6
 # Set-up, the code after job.run, a load and a capture may take this many step timeouts.
 OUTSIDE_STEP_TIMEOUTS = 6
 # A load that uses neither the CPU nor the store moves to a spare after at least this time.
@@ -35,15 +32,6 @@ MIN_IDLE_LOAD_SECONDS = 20.0
 LINK_MEMORY_TIMEOUTS = 10
 # After this many failure timeouts every node has confirmed its sample, or has been removed.
 STALL_TIMEOUTS = 2
-
-
-def describe_exhausted_attempts(step_failure_count: int, commit_failure_count: int) -> str | None:
-    """Return why the job must stop, given its failures at one step and since one commit."""
-    if step_failure_count >= MAX_ATTEMPTS:
-        return f"giving up after {MAX_ATTEMPTS} attempts"
-    if commit_failure_count >= MAX_ATTEMPTS_WITHOUT_COMMIT:
-        return f"giving up after {MAX_ATTEMPTS_WITHOUT_COMMIT} attempts with no new checkpoint"
-    return None
 
 
 def _describe_hang(progress: Progress, busy_seconds: float, timeout_seconds: float) -> str | None:
@@ -65,7 +53,7 @@ class Failures:
 
     _environment: Environment
     _members: Members
-    _log: Log
+    _attempts: Attempts
     _costs: Costs
     _map: RankMap
     _hosts: Hosts
@@ -75,12 +63,7 @@ class Failures:
     _recovery: Recovery
     _termination: Termination
     stall_eviction_count: int = 0
-    _attempt_count: int = 0
-    _failed_step: int = 0
     _failure_epoch: Epoch = NO_EPOCH
-    # The cut number of the newest commit at the last crash. A hang is in later commits too.
-    _failed_cut_number: float = math.inf
-    _failure_counts: Counter[tuple[int, int]] = field(default_factory=Counter)  # By the commit.
     _load_failures: dict[int, LoadFailures] = field(default_factory=dict)  # By group.
     _signalled_groups: set[tuple[str, int]] = field(default_factory=set)
     _busy_seconds: dict[object, float] = field(default_factory=dict)
@@ -101,11 +84,6 @@ class Failures:
 
     def detect_failures(self, *, is_sampling: bool) -> None:
         """Act on failed ranks and, with `is_sampling`, on hung and deadlocked ones."""
-        newest = self._log.tail.newest_commit
-        if self._attempt_count and self._map.header.state == "running":
-            is_past_cut = newest is not None and newest.cut_number > self._failed_cut_number + 1
-            if is_past_cut or self._map.get_job_step() > self._failed_step + 1:
-                self._attempt_count = 0
         self._forget_load_failures()
         self._check_broken_links()
         self._check_failures()
@@ -192,7 +170,7 @@ class Failures:
                 return
             crashes[group] = failure.message
         if crashes:
-            self._retry(next(iter(crashes.values())), tuple(crashes), is_crash=True)
+            self._retry(next(iter(crashes.values())), tuple(crashes))
 
     def _check_standbys(self) -> None:
         for group, takeover in list(self._takeovers.by_group.items()):
@@ -250,6 +228,7 @@ class Failures:
         elapsed_seconds, self._sampled_at = max(0.0, now - self._sampled_at), now
         previous, self._busy_seconds = self._busy_seconds, {}
         is_waiting_for_store = self._map.is_waiting_for_store()
+        progress_count = self._map.count_progress() if is_fixed else 0
         failure_timeout = self._environment.parameters.failure_timeout_seconds
         idle_timeout = max(MIN_IDLE_LOAD_SECONDS, STALL_TIMEOUTS * failure_timeout)
         for group, route in self._hosts.list_all_routes():
@@ -257,7 +236,7 @@ class Failures:
             progress = self._members.get_progress(route)
             if instance is None or progress is None:
                 continue
-            timeout, message = self._compute_step_timeout(), None
+            timeout, message, is_hang = self._compute_step_timeout(), None, False
             if progress.is_awaited and (is_fixed or not progress.is_computing):
                 marker: object = (route.instance_id, instance.phase, instance.cut)
                 seconds = previous.get(marker, -elapsed_seconds)
@@ -271,18 +250,20 @@ class Failures:
                     return
                 message = reason if is_overdue else None
             if is_fixed and progress.busy_ranks and (progress.stage or progress.step):
-                marker = (route.instance_id, instance.generation, progress.stage, progress.step)
+                count = progress.step if progress.stage else progress_count
+                marker = (route.instance_id, instance.generation, progress.stage, count)
                 seconds = previous.get(marker, -elapsed_seconds)
                 seconds += 0.0 if progress.is_stopped or is_waiting_for_store else elapsed_seconds
                 self._busy_seconds[marker] = seconds
-                message = message or _describe_hang(progress, seconds, timeout)
+                if message is None:
+                    message, is_hang = _describe_hang(progress, seconds, timeout), True
             if message is not None:
                 self._hosts.exclude_instance(route.instance_id)
                 if self._takeovers.is_standby(group, route):
                     member = self._members.by_node[route.node_id]
                     self._replace_standby(group, member, Failure("crash", message))
                 else:
-                    self._retry(message, (group,))
+                    self._retry(message, (group,), is_hang=is_hang)
                 return
 
     def _evict_stuck_node(self, node_id: str, reason: str) -> bool:
@@ -299,7 +280,7 @@ class Failures:
         if parameters.is_step_timeout_fixed:
             return parameters.step_timeout_seconds
         seconds = max(parameters.step_timeout_seconds, 2 * self._costs.highest.longest_step_seconds)
-        return math.ldexp(seconds, self._attempt_count)
+        return math.ldexp(seconds, self._attempts.failure_count)
 
     def _check_drain(self) -> None:
         """The frozen job's bytes in flight must keep falling."""
@@ -385,24 +366,14 @@ class Failures:
         self._signalled_groups.add((owner.node_id, group))
         return is_first
 
-    def _retry(self, message: str, lost_groups: tuple[int, ...], *, is_crash: bool = False) -> None:
-        """Roll back, unless the job has failed too often at one step or since one commit."""
+    def _retry(self, message: str, lost_groups: tuple[int, ...], *, is_hang: bool = False) -> None:
+        """Roll back, unless the job has failed too often since it last advanced."""
         counted_groups = [group for group in lost_groups if not self._attribute_to_notice(group)]
         if lost_groups and all(map(self._is_in_failed_attempt, counted_groups)):
             self._environment.report_problem(message)
             self._recovery.roll_back(message, lost_groups)
             return
         self._failure_epoch = self._environment.create_epoch()
-        commit = self._log.tail.newest_commit
-        position = (commit.step, commit.cut_number if is_crash else 0) if commit else (0, 0)
-        self._failed_cut_number = position[1] if is_crash else math.inf
-        self._failure_counts[position] += 1
-        previous_step = self._failed_step if self._attempt_count else 0
-        self._failed_step = max(self._map.get_job_step(), previous_step)
-        self._attempt_count += 1
-        commit_failure_count = self._failure_counts[position]
-        if reason := describe_exhausted_attempts(self._attempt_count, commit_failure_count):
-            self._termination.end_job(Outcome("failed", f"{reason}: {message}"))
-        else:
+        if self._attempts.count_failure(message, is_hang=is_hang):
             self._environment.report_problem(message)
             self._recovery.roll_back(message, lost_groups)

@@ -91,7 +91,7 @@ class Flush:
             if self._must_abandon(log.flush, is_last=is_last):
                 self._set_commit(None)
         # A new coordinator's own record must not delay it, or the running uploads are cancelled.
-        is_newest_settled = log.pending is None or log.pending.kind == "leader"
+        is_newest_settled = log.pending is None or log.pending.kind in ("leader", "attempt")
         if log.flush is None and newest is not None and is_newest_settled:
             is_due = (
                 is_urgent

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from tideover.protocol import history, instructions
 from tideover.protocol.coordinator.environment import Environment
-from tideover.protocol.records import Commit, Record
+from tideover.protocol.records import Commit, FailedAttempts, Record
 
 
 class Log:
@@ -16,6 +16,7 @@ class Log:
         pending: The record whose append is undecided. It may or may not be in the log, so the
             pieces of both `tail` and `pending` must be kept.
         flush: The checkpoint that is being uploaded. It starts as that of the previous coordinator.
+        failed_attempts: Those that the next record gets.
     """
 
     def __init__(self, environment: Environment, tail: Record) -> None:
@@ -25,6 +26,7 @@ class Log:
         self.flush = tail.flush
         self.sudden_loss_count = tail.sudden_loss_count
         self.upload_seconds = tail.upload_seconds
+        self.failed_attempts = tail.failed_attempts or FailedAttempts()
         self._environment = environment
         self._output = environment.output
         self._time_origin = environment.now - tail.observed_seconds
@@ -47,6 +49,10 @@ class Log:
         """Add a rollback to the failure statistics of the next record."""
         self.sudden_loss_count += 1
 
+    def set_failed_attempts(self, failed_attempts: FailedAttempts) -> None:
+        """Put the counts into the next records."""
+        self.failed_attempts = failed_attempts
+
     def note_upload(self, upload_seconds: float) -> None:
         """Put the duration of a whole checkpoint's upload into the next records."""
         self.upload_seconds = max(0.001, round(upload_seconds, 3))
@@ -57,12 +63,14 @@ class Log:
 
     def append(self, record: Record) -> None:
         """Append the successor of `tail`, with the current flush and failure statistics."""
+        attempts = None if self.failed_attempts == FailedAttempts() else self.failed_attempts
         self.start_append(
             replace(
                 record.with_flush(self.flush),
                 observed_seconds=round(self.observed_seconds, 3),
                 sudden_loss_count=self.sudden_loss_count,
                 upload_seconds=self.upload_seconds,
+                failed_attempts=attempts,
             )
         )
 
@@ -72,6 +80,7 @@ class Log:
             raise RuntimeError(f"record {record.index} does not follow record {self.tail.index}")
         self.pending = record
         self.flush = record.flush or self.flush
+        self.failed_attempts = record.failed_attempts or FailedAttempts()
         self._output += [
             history.AppendStarted(record.index, record.kind, record.checkpoint_id),
             instructions.Append(record),

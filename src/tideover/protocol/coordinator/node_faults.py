@@ -3,9 +3,10 @@
 import math
 from dataclasses import dataclass, field
 
+from tideover.protocol.coordinator.attempts import MAX_ATTEMPTS
 from tideover.protocol.coordinator.cache_room import CacheRoom
 from tideover.protocol.coordinator.environment import Environment
-from tideover.protocol.coordinator.failures import MAX_ATTEMPTS, Failures
+from tideover.protocol.coordinator.failures import Failures
 from tideover.protocol.coordinator.hosts import Hosts
 from tideover.protocol.coordinator.log import Log
 from tideover.protocol.coordinator.membership import Member, Members

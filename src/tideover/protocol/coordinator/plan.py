@@ -103,6 +103,11 @@ class RankMap:
         route = self.plan.routes[group]
         return self._members.by_node.get(route.node_id) if route else None
 
+    def list_groups(self, member: Member) -> tuple[int, ...]:
+        """Return the groups that are routed to the member."""
+        routes = enumerate(self.plan.routes)
+        return tuple(group for group, route in routes if route and route.node_id == member.node_id)
+
     def get_lowest_step(self) -> int:
         """Return the lowest sampled step of the routed instances."""
         return max(0, min((sample.step for sample in self.list_samples() if sample), default=0))
@@ -114,6 +119,16 @@ class RankMap:
     def get_lowest_word(self) -> int:
         """Return a step word that all routed instances have reached."""
         return encode_step(self.get_stage(), self.get_lowest_step())
+
+    def count_progress(self) -> int:
+        """Return a number that rises while the program advances, and may fall at a load.
+
+        Without `job.run`, a program may make no collective of all ranks, so any call counts.
+        """
+        samples = list(filter(None, self.list_samples()))
+        if self.get_stage() == Stage.COLLECTIVES:
+            return sum(sample.step + sample.call_count for sample in samples)
+        return self.get_lowest_word()
 
     def is_waiting_for_store(self) -> bool:
         """Return whether a file call waits for the store. Any rank may then wait for that call."""

@@ -123,10 +123,7 @@ class Recovery:
     def remove_node(self, member: Member, reason: str) -> None:
         """Replace the instances of a node that is lost or quarantined."""
         self._restore_point.note_removal(member)
-        routes = self._map.plan.routes
-        groups = tuple(
-            group for group, route in enumerate(routes) if route and route.node_id == member.node_id
-        )
+        groups = self._map.list_groups(member)
         if not groups:
             return
         hold = self._checkpoints.get_captured_hold()
