@@ -22,12 +22,14 @@ class Machine(msgspec.Struct, frozen=True, omit_defaults=True):
     Attributes:
         since: When `state` began; for "releasing", when the next attempt is due.
         failure_count: Of its release command.
+        is_unconfirmed: The success of its request command is not recorded yet.
     """
 
     state: MachineState
     since: float
     is_fallback: bool = False
     failure_count: int = 0
+    is_unconfirmed: bool = False
 
 
 class Ledger(msgspec.Struct, frozen=True):
@@ -39,6 +41,8 @@ class Ledger(msgspec.Struct, frozen=True):
         retry_at: No request is made before this time.
         shortage_since: Since when the usable nodes have been fewer than `--nodes`.
         surplus_since: Since when they have been more than `--nodes` plus `--spares`.
+        final_release_index: The record of the last outcome after which a node has taken over the
+            release of all machines from the coordinator.
     """
 
     machines: dict[str, Machine] = msgspec.field(default_factory=dict)
@@ -46,6 +50,7 @@ class Ledger(msgspec.Struct, frozen=True):
     retry_at: float = 0.0
     shortage_since: float | None = None
     surplus_since: float | None = None
+    final_release_index: int | None = None
 
 
 class LedgerStore:

@@ -12,6 +12,8 @@ from tideover.protocol.parameters import Parameters
 from tideover.protocol.status import JobStatus, NodeStatus
 
 MAX_BACKOFF_SECONDS = 60.0
+# At this age, a request whose command an earlier coordinator may not have run is repeated.
+UNCONFIRMED_REQUEST_SECONDS = 30.0
 
 
 def get_machine_name(node_id: str) -> str:
@@ -41,11 +43,12 @@ class Policy:
         cut_off_names: Collection[str],
         new_names: Iterator[str],
         now: float,
+        running_names: Collection[str] | None = None,
     ) -> Ledger:
         """Return the next version. Its new machines are to be requested.
 
         `cut_off_names` are not connected, but still write heartbeats. `new_names` bounds the
-        number of requests.
+        number of requests. `running_names` have a command on this node; by default, all do.
         """
         ledger = self._apply_results(ledger, results, now)
         ledger = self._track_machines(ledger, status.nodes, cut_off_names, now)
@@ -66,7 +69,8 @@ class Policy:
             return self._release_surplus(ledger, status.nodes, usable, now)
         if now < ledger.retry_at:
             return ledger
-        return self._add_requests(ledger, status.nodes, len(usable), new_names, now)
+        pending = _list_pending(ledger, running_names, now)
+        return self._add_requests(ledger, status.nodes, len(usable), pending, new_names, now)
 
     def is_overdue(self, machine: Machine, now: float) -> bool:
         """Return whether a requested machine has failed to join in time."""
@@ -81,6 +85,9 @@ class Policy:
             if result.action != "release":
                 if state == "requested" and result.error:
                     ledger = _fail_request(ledger, result.name, now)
+                elif state == "requested":
+                    since = ledger.machines[result.name].since
+                    ledger = _update(ledger, result.name, "requested", since)
             elif not result.error:
                 machines = dict(ledger.machines)
                 machines.pop(result.name, None)
@@ -141,11 +148,11 @@ class Policy:
         ledger: Ledger,
         nodes: Sequence[NodeStatus],
         usable_count: int,
+        pending: Sequence[Machine],
         new_names: Iterator[str],
         now: float,
     ) -> Ledger:
         settings, machines = self._settings, dict(ledger.machines)
-        pending = [machine for machine in machines.values() if machine.state == "requested"]
         external_count = sum(get_machine_name(node.id) not in machines for node in nodes)
         request_count = min(
             self._target_count - usable_count - len(pending),
@@ -160,8 +167,30 @@ class Policy:
             pending_count = sum(machine.is_fallback for machine in pending)
             fallback_count = self._group_count - usable_count - pending_count
         for index, name in zip(range(request_count), new_names, strict=False):
-            machines[name] = Machine("requested", now, is_fallback=index < fallback_count)
+            machines[name] = Machine(
+                "requested", now, is_fallback=index < fallback_count, is_unconfirmed=True
+            )
         return replace(ledger, machines=machines)
+
+
+def _list_pending(
+    ledger: Ledger, running_names: Collection[str] | None, now: float
+) -> list[Machine]:
+    """Return the requests that are expected to join.
+
+    The others stay in the ledger until `--boot-timeout`, since their commands may still run.
+    """
+    return [
+        machine
+        for name, machine in ledger.machines.items()
+        if machine.state == "requested"
+        and (
+            not machine.is_unconfirmed
+            or running_names is None
+            or name in running_names
+            or now - machine.since < UNCONFIRMED_REQUEST_SECONDS
+        )
+    ]
 
 
 def _is_leaving(node: NodeStatus) -> bool:

@@ -7,6 +7,8 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 
+from msgspec.structs import replace
+
 from tideover.agent.context import NodeContext
 from tideover.agent.provisioning.commands import Action, CommandResult, run_command
 from tideover.agent.provisioning.ledger import Ledger, LedgerStore
@@ -73,7 +75,9 @@ class Provisioner:
         free_count = MAX_CONCURRENT_COMMANDS - len(self._commands) + len(results)
         new_names = (f"tideover-{secrets.token_hex(6)}" for _ in range(free_count))
         now = time.time()
-        ledger = self._policy.advance(previous, status, results, cut_off_names, new_names, now)
+        ledger = self._policy.advance(
+            previous, status, results, cut_off_names, new_names, now, self._commands
+        )
         if ledger != previous:
             if not await context.call_store(self._ledger_store.replace, version, ledger):
                 self._current = None
@@ -108,7 +112,10 @@ class Provisioner:
             print(f"tideover: requested machines may still be running: {error}", file=sys.stderr)
 
     def release_own_machine(self) -> None:
-        """After the job's end, release this machine unless the coordinator does so in time."""
+        """After the job's end, release this machine unless the coordinator does so in time.
+
+        The first node to do so also releases the machines that have no agent any more.
+        """
         name = get_machine_name(self._settings.node_id)
         failure_timeout_seconds = self._settings.parameters.failure_timeout_seconds
         deadline = time.monotonic() + FINAL_RELEASE_TIMEOUTS * failure_timeout_seconds
@@ -118,9 +125,22 @@ class Provisioner:
                 if tail is None or tail.outcome is None:
                     return  # The job was deleted, or a new run has the ledger.
                 if time.monotonic() > deadline:
-                    self._release({name})
+                    if self._claim_final_release(tail.index):
+                        self.release_all()
+                    else:
+                        self._release({name})
                     return
                 time.sleep(self._settings.parameters.heartbeat_seconds)
+
+    def _claim_final_release(self, record_index: int) -> bool:
+        while True:
+            version, ledger = self._ledger_store.read()
+            if ledger.final_release_index == record_index:
+                return False
+            # The ledger's `replace` also succeeds for a second writer of the same bytes.
+            claim = replace(ledger, final_release_index=record_index, retry_at=time.time())
+            if self._ledger_store.replace(version, claim):
+                return True
 
     def _release(self, names: set[str]) -> None:
         with ThreadPoolExecutor(MAX_CONCURRENT_COMMANDS) as executor:
@@ -131,7 +151,8 @@ class Provisioner:
         while released:
             version, ledger = self._ledger_store.read()
             kept = {name: item for name, item in ledger.machines.items() if name not in released}
-            if self._ledger_store.replace(version, Ledger(kept)):
+            successor = Ledger(kept, final_release_index=ledger.final_release_index)
+            if self._ledger_store.replace(version, successor):
                 return
 
     def _release_with_retries(self, name: str) -> CommandResult:
