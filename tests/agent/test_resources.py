@@ -77,6 +77,7 @@ class SimulatedNode:
         event = events.InstanceFailed("instance", Failure("crash", message), 7)
         event = await self.resources.explain_failure(event)
         call = self.context.submit.call_args
+        self.is_cause_removed = event.failure.is_cause_removed
         return event.failure.message, call and call.args[0].fault
 
 
@@ -138,12 +139,14 @@ def test_first_kill_moves_the_cache_to_disk_and_second_is_a_fault(tmp_path, monk
         message, fault = await node.report_failure(KILL_MESSAGE)
         assert "for lack of memory" in message
         assert fault is None
+        assert node.is_cause_removed
         await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
         assert node.pool.memory_bytes == 0
         assert not node.pool.acquire(PIECE_BYTES).is_in_memory
         node.kill_count += 1
         message, fault = await node.report_failure(KILL_MESSAGE)
         assert "nodes with more memory" in message == fault.message
+        assert not node.is_cause_removed
 
     asyncio.run(run())
 

@@ -205,6 +205,54 @@ def test_new_coordinator_releases_an_absent_machine_only_if_its_heartbeats_have_
     assert (("release", "m0") in commands) != is_alive
 
 
+def test_new_coordinator_makes_the_requests_that_were_only_recorded(tmp_path, monkeypatch):
+    """KB-47. The first coordinator dies between the record of its requests and their commands."""
+    store, clock, commands = open_store(str(tmp_path), "job", create=True), [10_000], []
+    virtual_time = SimpleNamespace(time=lambda: clock[0], monotonic=lambda: clock[0])
+    monkeypatch.setattr("tideover.agent.provisioning.provisioner.time", virtual_time)
+    monkeypatch.setattr(Provisioner, "_start_command", lambda _, kind, name: commands.append(kind))
+    status = JobStatus(state="starting", nodes=(create_node("first"),))
+    context = SimpleNamespace(call_store=asyncio.to_thread)
+    first, second = (Provisioner(PROVISIONING, SETTINGS, store, "id") for _ in range(2))
+    asyncio.run(first.reconcile(context, lambda: status))
+    assert "request" in commands
+    commands.clear()
+    while clock[0] < 10_000 + PROVISIONING.boot_timeout_seconds / 2:
+        clock[0] += 10
+        asyncio.run(second.reconcile(context, lambda: status))
+    assert "request" in commands
+
+
+def test_confirmed_or_running_request_is_not_repeated():
+    fleet, status = Fleet(), JobStatus(state="starting", nodes=(create_node("first"),))
+    fleet.advance()
+    fleet.advance(1, [CommandResult("request", "m0", None)])
+    for running_names, expected_names in [({"m1"}, ["m0", "m1"]), ((), ["m0", "m1", "m2"])]:
+        arguments = (status, (), (), fleet.names, fleet.now + 100, running_names)
+        assert list(fleet.policy.advance(fleet.ledger, *arguments).machines) == expected_names
+
+
+def test_one_node_releases_all_machines_if_the_coordinator_dies_at_the_end(tmp_path, monkeypatch):
+    """KB-47. The first follower's release of `lost` fails, and no other follower repeats it."""
+    store, names = open_store(str(tmp_path), "job", create=True), []
+    tail = SimpleNamespace(index=9, outcome="finished")
+    module = "tideover.agent.provisioning.provisioner"
+    monkeypatch.setattr(f"{module}.FINAL_RELEASE_TIMEOUTS", -1)
+    monkeypatch.setattr(f"{module}.CommitLog.read_tail", lambda _: tail)
+
+    def release_machine(_, name):
+        names.append(name)
+        return CommandResult("release", name, "refused" if name != "first" else None)
+
+    monkeypatch.setattr(Provisioner, "_release_with_retries", release_machine)
+    machines = dict.fromkeys(("first", "second", "lost"), Machine("joined", 0.0))
+    LedgerStore(store, "id").replace(0, Ledger(machines))
+    for name in ("first", "second"):
+        settings = SimpleNamespace(**vars(SETTINGS), node_id=f"{name}-0123abcd")
+        Provisioner(PROVISIONING, settings, store, "id").release_own_machine()
+    assert sorted(names[:2]) + names[2:] == ["lost", "second", "first", "second"]
+
+
 def test_failure_of_the_final_release_is_logged(tmp_path, monkeypatch):
     monkeypatch.setattr("tideover.agent.provisioning.provisioner.FINAL_RELEASE_ATTEMPT_COUNT", 1)
     store = open_store(str(tmp_path), "job", create=True)

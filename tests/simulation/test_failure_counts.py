@@ -3,11 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
+from tests.protocol.scripted_job import HOST_IDS, ScriptedJob
 from tests.simulation.ranks import Instance
 from tests.simulation.scenarios import Fault, Scenario
 from tests.simulation.world import World
 from tideover.agent.progress import ProgressClock, describe_stall
 from tideover.protocol.coordinator.attempts import MAX_LOSS_COUNT
+from tideover.protocol.messages import Failure
 from tideover.protocol.status import JobStatus
 
 MAX_VIRTUAL_SECONDS = 1000
@@ -203,3 +205,32 @@ def test_ranks_that_communicate_without_steps_have_not_stalled():
         status = JobStatus(state="running", step=1, call_count=call_count)
         reasons.append(describe_stall(clock.annotate_status(status, now), 600))
     assert list(map(bool, reasons)) == [False, False, True]
+
+
+def test_recovery_of_a_program_without_steps_is_no_stall():
+    clock = ProgressClock()
+    for now, state in [(0, "running"), (700, "running"), (701, "recovering")]:
+        status = JobStatus(state=state, step=1, call_count=min(now, 700))
+        assert describe_stall(clock.annotate_status(status, now), 600) is None
+
+
+def test_post_command_has_no_step_timeout_and_is_no_stall():
+    job, clock = ScriptedJob(stage="collectives", step_timeout_seconds=1.0), ProgressClock()
+    job.report_step("node-0", 11, busy_ranks=(0,), is_in_post=True)
+    for node_id in HOST_IDS[1:]:
+        job.report_step(node_id, 11)
+    for _ in range(10):
+        job.run_rounds(1)
+        status = clock.annotate_status(job.coordinator.get_status(job.now), job.now)
+        assert (status.state, describe_stall(status, 2)) == ("running", None)
+
+
+def test_kills_that_the_cache_explains_do_not_count():
+    """LIMIT-109. Each node in turn moves its cache to the disk."""
+    job = ScriptedJob()
+    for node_id in HOST_IDS:
+        for _ in range(2):
+            failure = Failure("crash", "killed by signal 9", is_cause_removed=True)
+            job.report_instance(node_id, phase="failed", failure=failure)
+            job.run_round()
+    assert job.coordinator.get_status(job.now).state == "recovering"

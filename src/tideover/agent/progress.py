@@ -34,6 +34,8 @@ class ProgressClock:
             return None
         if status.step > self._highest_step:
             self._highest_step, self._advanced_at = status.step, now
+        if status.is_in_post and status.state in ("running", "finishing"):
+            self._advanced_at = now  # That command has no steps.
         if self._call_count is not None and status.call_count > self._call_count:
             self._called_at = now
         self._call_count = status.call_count
@@ -58,16 +60,18 @@ def advances_without_steps(status: JobStatus, min_seconds: float) -> bool:
 
 def describe_stall(status: JobStatus, min_seconds: float) -> str | None:
     """Return why the job has reached no new step for `min_seconds`, or None if it has."""
-    seconds = status.seconds_without_progress
+    seconds, call_seconds = status.seconds_without_progress, status.seconds_without_calls
+    is_repeating = status.state == "running" and status.step < status.highest_step
+    if call_seconds is not None and not (status.has_declared_steps or is_repeating):
+        seconds = min(seconds, call_seconds)  # The program may have no collective of all ranks.
     if (
         status.has_ended
         or status.is_outdated
-        or advances_without_steps(status, min_seconds)
         or seconds < max(min_seconds, _SLOW_STEP_FACTOR * status.step_seconds)
     ):
         return None
     reason = status.message or _REASONS[status.state]
-    if status.state == "running" and status.step < status.highest_step:
+    if is_repeating:
         reason = f"after a rollback it repeats the steps up to {status.highest_step}"
     elif status.state == "running" and not status.message and not status.has_declared_steps:
         reason = f"either the program computes without communication, or {reason}"

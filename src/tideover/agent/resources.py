@@ -116,17 +116,19 @@ class NodeResources:
         """Return `event` with its diagnosis. Report a fault of this node that explains it."""
         context, settings, message = self._context, self._context.settings, event.failure.message
         directories = [settings.work_directory]
-        fault = None
+        fault, is_cause_removed = None, False
         with contextlib.suppress(TimeoutError):  # The disk hangs.
             async with asyncio.timeout(context.network.timeout_seconds):
                 kill_count = await run_in_thread(count_oom_kills)
                 is_killed, self._oom_kill_count = kill_count > self._oom_kill_count, kill_count
                 if is_killed and _may_be_killed(message):
                     message, fault = await self._handle_oom_kill(message)
+                    is_cause_removed = fault is None
                 fault = fault or await run_in_thread(find_local_fault, message, directories)
         if fault:
             context.submit(events.NodeFaulted(fault))
-        return replace(event, failure=replace(event.failure, message=message))
+        failure = replace(event.failure, message=message, is_cause_removed=is_cause_removed)
+        return replace(event, failure=failure)
 
     async def _handle_oom_kill(self, message: str) -> tuple[str, NodeFault | None]:
         """The next attempt has the cache's memory too. If that is little, no attempt is made."""

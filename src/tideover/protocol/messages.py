@@ -272,12 +272,14 @@ class Failure(Value, frozen=True):
     Attributes:
         is_in_load: It occurred during a load, so the cause may be the node's.
         is_first_load: The instance has not run the ranks since its start or its previous load.
+        is_cause_removed: The node has removed the cause, so the attempt does not count.
     """
 
     kind: Literal["error", "crash"]
     message: str
     is_in_load: bool = False
     is_first_load: bool = False
+    is_cause_removed: bool = False
 
 
 class Pause(Value, frozen=True):
@@ -393,6 +395,7 @@ class Progress(Value, frozen=True):
         is_waiting_for_store: A file call of this group, or one that it serves, waits for the store.
         has_lock_wait: A rank is blocked by a file lock, which any thread of the job may release.
         idle_switch_count: How often the group's threads have left a CPU, if none of them can run.
+        is_in_post: The group's programs have exited, and it runs or awaits the `--post` command.
     """
 
     instance_id: str
@@ -412,6 +415,7 @@ class Progress(Value, frozen=True):
     is_waiting_for_store: bool = False
     has_lock_wait: bool = False
     idle_switch_count: int | None = None
+    is_in_post: bool = False
 
     @property
     def is_active(self) -> bool:

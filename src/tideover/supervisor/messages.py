@@ -322,6 +322,10 @@ class RankExited(Message, frozen=True):
     rank: int
 
 
+class PostReached(Message, frozen=True):
+    """The programs of all of the group's ranks have exited, and the job has a `--post` command."""
+
+
 class Failed(Message, frozen=True):
     """The job stops after an "error", and tries again after a "crash"."""
 
@@ -367,5 +371,6 @@ Event = (
     | LagMeasured
     | ReplayFinished
     | RankExited
+    | PostReached
     | Failed
 )

@@ -75,6 +75,7 @@ class Supervisor:
             self._trees.streams, lambda: self._send(messages.TextCreditUsed())
         )
         self._reported_ranks: set[int] = set()
+        self._is_post_reported = False
         self._change_count = 0
 
     @contextlib.contextmanager
@@ -246,6 +247,9 @@ class Supervisor:
                 trees.complete_output()
             else:
                 new_ranks.pop()
+                if self._settings.post_command and not self._is_post_reported:
+                    self._is_post_reported = True
+                    self._send(messages.PostReached())
         for rank in new_ranks:
             self._reported_ranks.add(rank)
             self._send(messages.RankExited(rank))

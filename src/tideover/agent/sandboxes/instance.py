@@ -227,6 +227,7 @@ class SandboxInstance:
             or self._withheld_credit_count >= CREDIT_COUNT,
             has_lock_wait=any(rank in lock_calls for rank in blocked),
             idle_switch_count=answer.idle_switch_count if is_idle else None,
+            is_in_post=self.ranks[0].is_in_post,
         )
 
     def _resume(self, generation: Epoch) -> None:
@@ -426,6 +427,8 @@ class SandboxInstance:
             case messages.RankExited():
                 self._get_rank(event.rank).has_exited = True
                 self._report_end()
+            case messages.PostReached():
+                self.ranks[0].is_in_post = True
             case messages.AtBoundary():
                 self.cuts.handle_boundary(event.words)
             case messages.LinksPaused():

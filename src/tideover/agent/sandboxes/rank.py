@@ -18,7 +18,7 @@ class SandboxRank:
     ) -> None:
         self.rank = rank
         self.blocked_call: str | None = None
-        self.has_exited = False
+        self.has_exited = self.is_in_post = False
         self._group, index = divmod(rank, group_size)
         self._is_first = index == 0
         self._group_count = group_count
@@ -27,7 +27,7 @@ class SandboxRank:
 
     def reset(self) -> None:
         """Forget the state of an incarnation that has ended."""
-        self.blocked_call, self.has_exited = None, False
+        self.blocked_call, self.has_exited, self.is_in_post = None, False, False
 
     def send(self, message: link_messages.ToRank, descriptors: Sequence[int], /) -> None:
         """A new generation makes the connections to all other groups stale."""

@@ -157,7 +157,7 @@ class Failures:
             self._recovery.remove_node(member, reason)
 
     def _check_failures(self) -> None:
-        crashes: dict[int, str] = {}
+        crashes: dict[int, Failure] = {}
         for group, instance in enumerate(self._map.list_instances()):
             failure = instance.failure if instance else None
             owner = self._map.get_owner(group) if failure else None
@@ -168,9 +168,10 @@ class Failures:
             if failure.kind == "error":
                 self._termination.end_job(Outcome("failed", failure.message))
                 return
-            crashes[group] = failure.message
+            crashes[group] = failure
         if crashes:
-            self._retry(next(iter(crashes.values())), tuple(crashes))
+            failure = min(crashes.values(), key=lambda item: item.is_cause_removed)
+            self._retry(failure.message, tuple(crashes), is_counted=not failure.is_cause_removed)
 
     def _check_standbys(self) -> None:
         for group, takeover in list(self._takeovers.by_group.items()):
@@ -249,7 +250,8 @@ class Failures:
                 if is_stuck and self._evict_stuck_node(route.node_id, reason):
                     return
                 message = reason if is_overdue else None
-            if is_fixed and progress.busy_ranks and (progress.stage or progress.step):
+            has_steps = (progress.stage or progress.step) and not progress.is_in_post
+            if is_fixed and progress.busy_ranks and has_steps:
                 count = progress.step if progress.stage else progress_count
                 marker = (route.instance_id, instance.generation, progress.stage, count)
                 seconds = previous.get(marker, -elapsed_seconds)
@@ -366,7 +368,14 @@ class Failures:
         self._signalled_groups.add((owner.node_id, group))
         return is_first
 
-    def _retry(self, message: str, lost_groups: tuple[int, ...], *, is_hang: bool = False) -> None:
+    def _retry(
+        self,
+        message: str,
+        lost_groups: tuple[int, ...],
+        *,
+        is_hang: bool = False,
+        is_counted: bool = True,
+    ) -> None:
         """Roll back, unless the job has failed too often since it last advanced."""
         counted_groups = [group for group in lost_groups if not self._attribute_to_notice(group)]
         if lost_groups and all(map(self._is_in_failed_attempt, counted_groups)):
@@ -374,6 +383,6 @@ class Failures:
             self._recovery.roll_back(message, lost_groups)
             return
         self._failure_epoch = self._environment.create_epoch()
-        if self._attempts.count_failure(message, is_hang=is_hang):
+        if not is_counted or self._attempts.count_failure(message, is_hang=is_hang):
             self._environment.report_problem(message)
             self._recovery.roll_back(message, lost_groups)

@@ -134,6 +134,14 @@ class RankMap:
         """Return whether a file call waits for the store. Any rank may then wait for that call."""
         return any(item and item.is_waiting_for_store for item in self.list_samples())
 
+    def is_in_post(self) -> bool:
+        """Return whether every rank's program has exited, and the `--post` command has not."""
+        samples = self.list_samples()
+        return bool(samples[0] and samples[0].is_in_post) and all(
+            item and (item.is_in_post or not (item.busy_ranks or item.blocked_calls))
+            for item in samples
+        )
+
     def has_lock_wait(self) -> bool:
         """Return whether a rank is blocked by a file lock."""
         return any(item and item.has_lock_wait for item in self.list_samples())

@@ -63,6 +63,7 @@ class StatusView:
             step_count=committed_step if newest and newest.is_final else step_count,
             has_declared_steps=has_declared_steps or self._map.get_stage() >= Stage.STEPS,
             call_count=sum(item.call_count for item in self._map.list_samples() if item),
+            is_in_post=self._map.is_in_post(),
             committed_step=committed_step,
             store_step=stored.step if stored else 0,
             step_seconds=step_seconds,
