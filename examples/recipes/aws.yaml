@@ -249,7 +249,7 @@ Resources:
             # shellcheck source=/dev/null
             [ -n "$STACK" ] || . /etc/tideover.env
             home=$ROOT/var/lib/tideover
-            PATH=$home/venv/bin:$PATH
+            [ "$1" = mount-disks ] || PATH=$home/venv/bin:$PATH # That command runs as root.
             AWS_RETRY_MODE=standard AWS_MAX_ATTEMPTS=10
             TIDEOVER_STORE=s3://$BUCKET/store TIDEOVER_TOKEN_FILE=$home/token
             set +a

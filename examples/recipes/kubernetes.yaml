@@ -52,7 +52,8 @@ spec:
                 sh -c 'case $TIDEOVER_EVENT in finished | failed)
                 kubectl scale deployment heat --replicas 0; esac'
           resources:
-            requests: {cpu: "48", memory: 160Gi}
+            # The cache spills to /scratch, and leaves 20% of that disk free.
+            requests: {cpu: "48", memory: 160Gi, ephemeral-storage: 200Gi}
           volumeMounts:
             - {name: store, mountPath: /runs}
             - {name: scratch, mountPath: /scratch}

@@ -87,11 +87,14 @@ def test_only_the_instance_store_is_formatted(tmp_path, disk_count):
         model = "EC2_NVMe_Instance_Storage" if index else "Elastic_Block_Store"
         for suffix in ("", "-ns-1"):
             (link_directory / f"nvme-Amazon_{model}_AWS{index}{suffix}").symlink_to(device)
-    (stub_directory := tmp_path / "var/lib/tideover/venv/bin").mkdir(parents=True)
+    (stub_directory := tmp_path / "bin").mkdir()
+    (user_directory := tmp_path / "var/lib/tideover/venv/bin").mkdir(parents=True)
+    (user_directory / "mount").symlink_to("/bin/false")  # Root must not run the user's programs.
     for name in ("mdadm", "mkfs.xfs", "mount", "chown"):
         (stub_directory / name).write_text(f'#!/bin/sh\necho {name} "$@"\n')
         (stub_directory / name).chmod(0o700)
-    environment = {"PATH": os.environ["PATH"], "ROOT": str(tmp_path), "STACK": "stack"}
+    search_path = f"{stub_directory}:{os.environ['PATH']}"
+    environment = {"PATH": search_path, "ROOT": str(tmp_path), "STACK": "stack"}
     command = ["bash", "-c", read_machine_script(), "tideover-machine", "mount-disks"]
     calls = subprocess.check_output(command, env=environment, text=True)
     assert re.findall(r"\S*nvme\dn1", calls) == list(map(str, devices[1:]))

@@ -25,7 +25,7 @@ from tideover.agent.context import NodeContext
 from tideover.agent.files.chunk_repair import find_local_copy
 from tideover.agent.files.publications import FilePublications
 from tideover.agent.growth import GrowthMeter, read_rank_bytes
-from tideover.agent.local_faults import DISK_ERRNOS
+from tideover.agent.local_faults import DISK_ERRNOS, DescriptorReserve
 from tideover.agent.logs.durability import WRITE_SECONDS, LineDurability
 from tideover.agent.logs.reporting import Reporter, StandaloneReporter, SupervisedReporter
 from tideover.agent.progress import STORE_REJECTION, ProgressClock
@@ -54,6 +54,7 @@ from tideover.protocol.records import JobDescription, Outcome, Record
 from tideover.protocol.status import JobStatus
 from tideover.store.base import Store
 from tideover.store.throttle import TokenBucket
+from tideover.support.limits import describe_shortage
 from tideover.support.listener import create_listener
 from tideover.support.notice_signals import NOTICE_SIGNALS
 from tideover.support.tasks import Tasks, run_in_thread
@@ -98,7 +99,12 @@ class Agent:
         self._ticker = Ticker(settings.parameters.idle_period_seconds)
         self._heartbeat_period = PeriodCounter()
         network = Network(
-            Credentials(job.job_id, settings.token), settings.parameters.failure_timeout_seconds
+            Credentials(job.job_id, settings.token),
+            settings.parameters.failure_timeout_seconds,
+            self._handle_error,
+        )
+        self._reserve = DescriptorReserve(
+            settings.parameters.group_size, settings.parameters.group_count
         )
         pool = BufferPool(
             get_initial_budget(settings), settings.cache_directory or settings.work_directory
@@ -263,8 +269,13 @@ class Agent:
         for item in output:
             if isinstance(item, history.Entry):
                 self._record(item)
-            else:
+                continue
+            try:
                 self._execute(item)
+            except Exception as error:
+                if describe_shortage(error) is None:
+                    raise
+                self._handle_error(error)  # The other instructions may pass checkpoints on.
         self._ranks.measure_slowdown(self._node.agent.directive.background_work)
         self._resources.is_restoring = self._ranks.is_restoring
         self._ranks.reserve_buffers(self._node.agent.directive.spare_group_bytes)
@@ -533,8 +544,15 @@ class Agent:
             self._handle_error(error)
 
     def _handle_error(self, error: BaseException) -> None:
-        """An error in the program or its data stops the job. Any other one ends only this node."""
-        if isinstance(error, TideoverError) and not isinstance(error, ConfigurationError):
+        """An error in the program or its data stops the job. Any other one ends only this node.
+
+        After a shortage the node stays until its bundles are saved elsewhere.
+        """
+        if shortage := describe_shortage(error):
+            self._reserve.release()
+            message = f"{self._settings.node_id} cannot work: {shortage}"
+            self._submit(events.NodeFaulted(NodeFault(message)))
+        elif isinstance(error, TideoverError) and not isinstance(error, ConfigurationError):
             self._submit(events.ErrorRaised(str(error)))
         elif not self._outcome.done():
             if not isinstance(error, TideoverError):

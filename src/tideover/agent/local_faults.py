@@ -1,4 +1,4 @@
-"""Tells a failure of this node's disk or memory from an error of the program."""
+"""Tells a failure of this node's disk, memory or descriptors from an error of the program."""
 
 import errno
 import os
@@ -6,11 +6,26 @@ import tempfile
 from collections.abc import Iterable
 
 from tideover.protocol.messages import NodeFault
+from tideover.support.limits import count_spare_descriptors
 
 DISK_ERRNOS = (errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS)
 PROBE_BYTES = 64 << 10
+MAX_RESERVED_DESCRIPTOR_COUNT = 32
 
 _SYMPTOMS = (*map(os.strerror, (errno.ENOSPC, errno.EDQUOT, errno.EIO)), "MemoryError")
+
+
+class DescriptorReserve:
+    """Descriptors with which an agent can still pass its checkpoints on after a shortage."""
+
+    def __init__(self, rank_count: int, node_count: int) -> None:
+        spare_count = count_spare_descriptors(rank_count, node_count)
+        count = min(MAX_RESERVED_DESCRIPTOR_COUNT, spare_count // 8)
+        self._descriptors = [os.open(os.devnull, os.O_RDONLY) for _ in range(count)]
+
+    def release(self) -> None:
+        while self._descriptors:
+            os.close(self._descriptors.pop())
 
 
 def find_local_fault(message: str, directories: Iterable[str]) -> NodeFault | None:

@@ -40,6 +40,7 @@ from tideover.store.location import open_store
 from tideover.store.output_access import has_output, share_output
 from tideover.store.temporary_files import report_temporary_files
 from tideover.support.console import print_message
+from tideover.support.limits import limit_thread_reservations
 from tideover.support.notice_signals import NOTICE_SIGNALS
 
 SHARED_MODULES = ("encodings.idna",)
@@ -66,6 +67,7 @@ def run_agent(settings: NodeSettings, supervisor: socket.socket | None) -> int:
     signal.pthread_sigmask(signal.SIG_BLOCK, NOTICE_SIGNALS)
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    limit_thread_reservations()
     _grow_descriptor_table(min(hard_limit, DESCRIPTOR_TABLE_SIZE))
     _lock_against_cleaning(settings.work_directory)
     try:

@@ -9,11 +9,11 @@ import psutil
 
 MEMBERSHIP_FILE = Path("/proc/self/cgroup")
 CGROUP_ROOT = Path("/sys/fs/cgroup")
-# By controller name, which is empty in version 2: the limit's file, the usage's file, and the
-# prefix of the statistics that include descendants.
+# By controller name, which is empty in version 2: the limits' files, the usage's file, and the
+# prefix of the statistics that include descendants. Above memory.high, a group is throttled.
 _INTERFACES = {
-    "": ("memory.max", "memory.current", ""),
-    "memory": ("memory.limit_in_bytes", "memory.usage_in_bytes", "total_"),
+    "": (("memory.max", "memory.high"), "memory.current", ""),
+    "memory": (("memory.limit_in_bytes",), "memory.usage_in_bytes", "total_"),
 }
 _OOM_FILE_NAMES = {"": "memory.events", "memory": "memory.oom_control"}
 
@@ -62,13 +62,15 @@ def _read_counters(path: Path) -> dict[str, int]:
 
 def _read_cgroup_limits(machine_bytes: int) -> Iterator[Memory]:
     for controller, directory in _iterate_cgroups():
-        limit_name, usage_name, prefix = _INTERFACES[controller]
+        limit_names, usage_name, prefix = _INTERFACES[controller]
         with contextlib.suppress(OSError):  # The root group has no limit.
-            limit = (directory / limit_name).read_text().strip()
-            if limit == "max" or int(limit) >= machine_bytes:
+            paths = filter(Path.exists, (directory / name for name in limit_names))
+            texts = (path.read_text().strip() for path in paths)
+            limit = min((int(text) for text in texts if text != "max"), default=machine_bytes)
+            if limit >= machine_bytes:
                 continue
             statistics = _read_counters(directory / "memory.stat")
             used_bytes = int((directory / usage_name).read_text()) - sum(
                 statistics.get(prefix + name, 0) for name in ("active_file", "inactive_file")
             )
-            yield Memory(int(limit), max(0, int(limit) - used_bytes))
+            yield Memory(limit, max(0, limit - used_bytes))

@@ -32,6 +32,7 @@ from tideover.cli import (
 from tideover.cli.options import ProgramCommand
 from tideover.errors import TideoverError
 from tideover.support.console import print_message
+from tideover.support.limits import describe_shortage, limit_thread_reservations
 
 app = typer.Typer(
     help="Keeps tightly coupled simulations running on preemptible machines.",
@@ -86,10 +87,16 @@ def main() -> None:
     """Run the command line, and print a `TideoverError` without a traceback."""
     group = cast(TyperGroup, typer.main.get_command(app))
     configuration.bind_variables(group)
+    limit_thread_reservations()
     try:
         group.main(prog_name="tideover")
     except TideoverError as error:
         print_message(f"error: {error}")
+        sys.exit(1)
+    except (OSError, MemoryError, RuntimeError) as error:
+        if (shortage := describe_shortage(error)) is None:
+            raise
+        print_message(f"error: {shortage}")
         sys.exit(1)
     finally:
         gc.freeze()  # The collections at the interpreter's exit would traverse every module.

@@ -11,7 +11,7 @@ from tideover.agent.settings import NodeSettings
 from tideover.agent.startup.file_systems import select_work_directory
 from tideover.agent.startup.log_paths import list_log_paths
 from tideover.agent.startup.preflight import (
-    check_descriptor_limit,
+    check_limits,
     check_memory,
 )
 from tideover.agent.startup.program import STORE_NAME, get_default_job_name
@@ -134,7 +134,7 @@ def create_node_settings(
         notify_delay_seconds=options.notify_delay,
     )
     check_memory(settings, local_node_count)
-    check_descriptor_limit(settings, options.nodes + options.spares)
+    check_limits(settings.parameters.group_size, options.nodes + options.spares)
     return settings
 
 

@@ -13,6 +13,7 @@ from tideover.connections.framing import encode_frame, receive_frame
 from tideover.connections.handshake import Credentials
 from tideover.connections.partition import Partition
 from tideover.connections.requests import AnyRequest
+from tideover.support.limits import describe_shortage
 from tideover.support.tasks import Tasks
 
 Decoded = TypeVar("Decoded")
@@ -25,15 +26,31 @@ _KEEPALIVE_OPTIONS = {socket.TCP_KEEPIDLE: 120, socket.TCP_KEEPINTVL: 120, socke
 
 
 class Network:
-    """Connections between the nodes of one job. Failures are `OSError`s, timeouts included."""
+    """Connections between the nodes of one job. Failures are `OSError`s, timeouts included.
 
-    def __init__(self, credentials: Credentials, timeout_seconds: float) -> None:
+    `report_shortage` gets each failure that is due to this machine's resources, and not to a peer.
+    """
+
+    def __init__(
+        self,
+        credentials: Credentials,
+        timeout_seconds: float,
+        report_shortage: Callable[[OSError], None] = lambda _: None,
+    ) -> None:
+        self._report_shortage = report_shortage
         self.timeout_seconds = timeout_seconds
         self.partition = Partition()
         self._credentials = credentials
 
     async def connect(self, node_id: str, address: str, request: AnyRequest) -> socket.socket:
         """Return a non-blocking connection to the agent `node_id`, on which `request` was sent."""
+        try:
+            return await self._connect(node_id, address, request)
+        except OSError as error:
+            self._check_shortage(error)
+            raise
+
+    async def _connect(self, node_id: str, address: str, request: AnyRequest) -> socket.socket:
         loop = asyncio.get_running_loop()
         async with asyncio.timeout(self.timeout_seconds):
             await self.partition.is_healed.wait()
@@ -81,21 +98,27 @@ class Network:
                     await self._credentials.authenticate_client(connection, node_id)
                     request = await receive_frame(connection, _request_decoder)
                 await handle(connection, request)
-            except OSError:  # The peer is gone or is no peer. A real one notices and reports it.
+            except OSError as error:  # A real peer notices the end, and reports it.
                 connection.close()
+                self._check_shortage(error)
 
         listener.setblocking(False)
         self.partition.add(listener)
         while True:
             try:
                 connection, _ = await asyncio.get_running_loop().sock_accept(listener)
-            except OSError:  # accept(2) passes on the errors of single connections.
+            except OSError as error:  # accept(2) passes on the errors of single connections.
+                self._check_shortage(error)
                 await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
             else:
                 tasks.start(accept(connection))
                 with contextlib.suppress(OSError):  # uvloop accepts only one in each iteration.
                     while True:
                         tasks.start(accept(listener.accept()[0]))
+
+    def _check_shortage(self, error: OSError) -> None:
+        if describe_shortage(error):
+            self._report_shortage(error)
 
     def _configure(self, connection: socket.socket) -> None:
         connection.setblocking(False)

@@ -10,6 +10,7 @@ from typing import Any, Generic, TypeVar
 
 from tideover.errors import CorruptDataError, TideoverError
 from tideover.filesystem.records import SystemCallError
+from tideover.support.limits import describe_shortage, print_failure
 
 Result = TypeVar("Result")
 
@@ -43,8 +44,8 @@ class TaskSet:
 
     def record_failure(self, error: BaseException) -> None:
         """Stop the job. For a fault of the node, end the process, so that the job rolls back."""
-        if isinstance(error, OSError | MemoryError | CorruptDataError):
-            traceback.print_exception(error)
+        if isinstance(error, OSError | CorruptDataError) or describe_shortage(error):
+            print_failure("a file server", error)
             os._exit(1)
         if self.failure is None:
             self.failure = str(error)

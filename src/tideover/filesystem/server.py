@@ -2,7 +2,6 @@
 
 import os
 import resource
-import traceback
 from typing import NoReturn
 
 from tideover.filesystem.agent_link import AgentLink
@@ -10,6 +9,7 @@ from tideover.filesystem.device import FuseDescriptors
 from tideover.filesystem.event_loop import ServerLoop
 from tideover.filesystem.file_system import FileSystem
 from tideover.filesystem.settings import FileServerSettings
+from tideover.support.limits import limit_thread_reservations, print_failure
 
 
 def run_file_server(
@@ -29,9 +29,10 @@ def run_file_server(
     # There can be two connections for each group.
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    limit_thread_reservations()
     try:
         ServerLoop().run_until_complete(serve())
-    except BaseException:
-        traceback.print_exc()
+    except BaseException as error:
+        print_failure("a file server", error)
         os._exit(1)
     os._exit(0)

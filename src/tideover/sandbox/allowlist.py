@@ -139,6 +139,7 @@ _CPU_CLOCK_CASES = (
     Case(0, Comparison.HAS_ANY_BIT, _SIGN_BIT, _OBSERVE),  # Those of a given id.
 )
 # ld.so passes the second flag, and has just read the file's size.
+_MADV_GUARD_INSTALL = 102
 _UNOBSERVED_MAP_FLAGS = mmap.MAP_ANONYMOUS | mmap.MAP_DENYWRITE
 # A shorter timeout is not worth a stop at each call. It counts from its first interruption.
 _MIN_OBSERVED_TIMEOUT_MS = 1000
@@ -258,6 +259,7 @@ def _create_argument_rules() -> dict[int, Rule]:
         Call.OPEN: Rule(ALLOW, (Case(1, Comparison.HAS_ANY_BIT, WRITE_FLAGS, _OBSERVE),)),
         Call.OPENAT: Rule(ALLOW, (Case(2, Comparison.HAS_ANY_BIT, WRITE_FLAGS, _OBSERVE),)),
         Call.LSEEK: Rule(ALLOW, _match_values(2, (os.SEEK_END,), _OBSERVE)),
+        Call.MADVISE: Rule(ALLOW, _match_values(2, _list_hidden_advice(), FAIL + errno.EINVAL)),
         Call.MMAP: Rule(_OBSERVE, (Case(3, Comparison.HAS_ANY_BIT, _UNOBSERVED_MAP_FLAGS, ALLOW),)),
         Call.CLOCK_NANOSLEEP: Rule(ALLOW, _CPU_CLOCK_CASES),
         **dict.fromkeys(_parse_calls("alarm"), Rule(_OBSERVE)),
@@ -284,6 +286,12 @@ def _create_sleep_rules() -> dict[int, Rule]:
         Call.CLOCK_NANOSLEEP: Rule(_OBSERVE, (*_CPU_CLOCK_CASES, is_absolute)),
         Call.FUTEX: Rule(ALLOW, (*_match_values(3, (0,), ALLOW), is_wait)),
     }
+
+
+def _list_hidden_advice() -> tuple[int, ...]:
+    """Linux 6.13 and 6.14 have guard pages, but show them as swapped ones, which cannot be read."""
+    version = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
+    return (_MADV_GUARD_INSTALL,) if version < (6, 15) else ()
 
 
 def _match_values(index: int, values: tuple[int, ...], action: int) -> tuple[Case, ...]:

@@ -11,7 +11,6 @@ import os
 import selectors
 import signal
 import socket
-import traceback
 from dataclasses import dataclass, field
 from typing import NoReturn
 
@@ -32,6 +31,7 @@ from tideover.supervisor.startup import run_group
 from tideover.supervisor.warm_up import fill_caches
 from tideover.support.channel import create_socket_pair, receive_message, send_message
 from tideover.support.libc import open_process_descriptor
+from tideover.support.limits import print_failure
 from tideover.tracing.tracer import Exited, Tracer
 
 _decoder: msgspec.msgpack.Decoder[messages.Request] = msgspec.msgpack.Decoder(messages.Request)
@@ -121,8 +121,8 @@ class ForkServer:
             descriptors = (channel.fileno(), retainer_channel.fileno(), user_namespace)
             confinement.close_other_descriptors(item for item in descriptors if item is not None)
             run_group(channel, RetainerAccess(retainer_channel, self._factory))
-        except BaseException:
-            traceback.print_exc()
+        except BaseException as error:
+            print_failure("a sandbox", error)
         finally:
             os._exit(1)
 

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import os
+import signal
 import socket
 from array import array
 from typing import NoReturn
@@ -27,6 +28,7 @@ from tideover.supervisor.supervisor import Supervisor, decoder
 from tideover.support.address_space import get_first_runtime_descriptor
 from tideover.support.channel import receive_message, send_message
 from tideover.support.libc import create_memory_file
+from tideover.support.limits import describe_shortage
 from tideover.tracing.virtual_cpu import VirtualCpu
 
 
@@ -34,7 +36,7 @@ def run_group(channel: socket.socket, retainers: RetainerAccess) -> NoReturn:
     """Become the keeper of a sandbox, whose first process serves the agent on `channel`."""
     start, (words_descriptor, server_descriptor) = _receive(channel)
     assert isinstance(start, messages.Start)
-    request = None
+    request = sandbox = None
     mailbox_descriptor = create_memory_file("mailboxes")
     try:
         sandbox = _enter_sandbox(
@@ -54,6 +56,15 @@ def run_group(channel: socket.socket, retainers: RetainerAccess) -> NoReturn:
         if request is None:  # The agent expects no event before it uses the sandbox.
             _receive(channel)
         _send(channel, messages.Failed("error", str(error)))
+    except (OSError, MemoryError) as error:
+        if sandbox is None or (shortage := describe_shortage(error)) is None:
+            raise
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(-1, signal.SIGKILL)  # All other processes of the PID namespace.
+        if request is None:
+            _receive(channel)
+        group = start.settings.group
+        _send(channel, messages.Failed("crash", f"the sandbox of group {group} failed: {shortage}"))
     while True:  # The agent ends the sandbox.
         for descriptor in _receive(channel)[1]:
             os.close(descriptor)

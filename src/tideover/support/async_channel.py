@@ -1,6 +1,7 @@
 """The end of a channel that an event loop serves."""
 
 import asyncio
+import errno
 import math
 import os
 import socket
@@ -11,7 +12,12 @@ from typing import Any, Generic, TypeVar
 
 import msgspec
 
-from tideover.support.channel import receive_message, send_message
+from tideover.support.channel import (
+    IN_FLIGHT_RETRY_SECONDS,
+    IN_FLIGHT_TIMEOUT_SECONDS,
+    receive_message,
+    send_message,
+)
 
 Incoming = TypeVar("Incoming")
 
@@ -41,6 +47,8 @@ class AsyncChannel(Generic[Incoming]):
         self._queue: deque[tuple[Any, list[int]]] = deque()
         self._is_closed = False
         self._suspension_count = 0
+        self._retry_timer: asyncio.TimerHandle | None = None
+        self._retry_deadline = math.inf
         self.received_descriptors: deque[int] = deque()
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(connection.fileno(), self.read_available, MAX_TURN_SECONDS)
@@ -50,7 +58,8 @@ class AsyncChannel(Generic[Incoming]):
         if self._is_closed or (not self._queue and self._try_send(message, descriptors)):
             return
         self._queue.append((message, [os.dup(descriptor) for descriptor in descriptors]))
-        self._loop.add_writer(self._connection.fileno(), self._send_queued)
+        if self._retry_timer is None:
+            self._loop.add_writer(self._connection.fileno(), self._send_queued)
 
     @property
     def is_suspended(self) -> bool:
@@ -95,20 +104,40 @@ class AsyncChannel(Generic[Incoming]):
                 self._drop_first()
 
     def _try_send(self, message: Any, descriptors: Sequence[int]) -> bool:
-        if self.is_suspended:
+        if self.is_suspended or self._retry_timer is not None:
             return False
         try:
-            send_message(self._connection, message, descriptors)
+            send_message(self._connection, message, descriptors, timeout_seconds=0)
         except BlockingIOError:
             return False
         except ConnectionError:
             pass  # The peer has exited, which its reader learns.
+        except OSError as error:
+            if error.errno != errno.ETOOMANYREFS:
+                raise
+            self._schedule_retry(error)
+            return False
+        self._retry_deadline = math.inf
         return True
+
+    def _schedule_retry(self, error: OSError) -> None:
+        """The socket stays writable, so only a timer can wait. A lasting `error` is reported."""
+        now = time.monotonic()
+        self._retry_deadline = min(self._retry_deadline, now + IN_FLIGHT_TIMEOUT_SECONDS)
+        self._retry_timer = self._loop.call_later(IN_FLIGHT_RETRY_SECONDS, self._retry_sending)
+        if now >= self._retry_deadline:
+            self._retry_deadline = math.inf
+            self._loop.call_exception_handler({"message": str(error), "exception": error})
+
+    def _retry_sending(self) -> None:
+        self._retry_timer = None
+        if not self._is_closed:
+            self._loop.add_writer(self._connection.fileno(), self._send_queued)
 
     def _send_queued(self) -> None:
         while self._queue and self._try_send(*self._queue[0]):
             self._drop_first()
-        if not self._queue or self.is_suspended:
+        if not self._queue or self.is_suspended or self._retry_timer is not None:
             self._loop.remove_writer(self._connection.fileno())
 
     def _drop_first(self) -> None:

@@ -1,7 +1,9 @@
 """Messages with file descriptors over a Unix SOCK_SEQPACKET socket."""
 
+import errno
 import os
 import socket
+import time
 from collections.abc import Sequence
 from typing import Any, TypeVar
 
@@ -13,6 +15,8 @@ Decoded = TypeVar("Decoded")
 
 MAX_INLINE_BYTES = 32 << 10
 MAX_DESCRIPTOR_COUNT = 253  # SCM_MAX_FD
+# All processes of a user share one limit of descriptors in flight, so ETOOMANYREFS usually passes.
+IN_FLIGHT_RETRY_SECONDS, IN_FLIGHT_TIMEOUT_SECONDS = 0.002, 60.0
 # A longer message travels in a memory file, which is the last descriptor. The byte is unused in
 # MessagePack, so it starts no message.
 _IN_FILE = b"\xc1"
@@ -26,29 +30,54 @@ def create_socket_pair() -> tuple[socket.socket, socket.socket]:
     return socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
 
 
-def send_message(connection: socket.socket, message: Any, descriptors: Sequence[int] = ()) -> None:
-    """Send one message. The caller keeps its descriptors."""
+def send_descriptors(
+    connection: socket.socket,
+    data: bytes,
+    descriptors: Sequence[int],
+    timeout_seconds: float = IN_FLIGHT_TIMEOUT_SECONDS,
+) -> None:
+    """Like `socket.send_fds`, but repeat it after ETOOMANYREFS for `timeout_seconds`."""
+    deadline = time.monotonic() + timeout_seconds
+    while True:
+        try:
+            socket.send_fds(connection, [data], descriptors)
+            return
+        except OSError as error:
+            if error.errno != errno.ETOOMANYREFS or time.monotonic() >= deadline:
+                raise
+        time.sleep(IN_FLIGHT_RETRY_SECONDS)
+
+
+def send_message(
+    connection: socket.socket,
+    message: Any,
+    descriptors: Sequence[int] = (),
+    timeout_seconds: float = IN_FLIGHT_TIMEOUT_SECONDS,
+) -> None:
+    """Send one message. The caller keeps its descriptors. The timeout is `send_descriptors`'s."""
     data = msgspec.msgpack.encode(message)
     if len(data) <= MAX_INLINE_BYTES:
-        _send_packet(connection, data, descriptors)
+        _send_packet(connection, data, descriptors, timeout_seconds)
         return
     with open(create_memory_file("tideover-message"), "wb") as file:
         file.write(data)
         file.flush()
-        _send_packet(connection, _IN_FILE, [*descriptors, file.fileno()])
+        _send_packet(connection, _IN_FILE, [*descriptors, file.fileno()], timeout_seconds)
 
 
-def _send_packet(connection: socket.socket, data: bytes, descriptors: Sequence[int]) -> None:
+def _send_packet(
+    connection: socket.socket, data: bytes, descriptors: Sequence[int], timeout_seconds: float
+) -> None:
     if len(descriptors) <= MAX_DESCRIPTOR_COUNT:
-        socket.send_fds(connection, [data], descriptors)
+        send_descriptors(connection, data, descriptors, timeout_seconds)
         return
     sender, receiver = create_socket_pair()
     with sender, receiver:
         for first in range(0, len(descriptors), MAX_DESCRIPTOR_COUNT):
             part = descriptors[first : first + MAX_DESCRIPTOR_COUNT]
-            socket.send_fds(sender, [_ONLY_DESCRIPTORS], part)
+            send_descriptors(sender, _ONLY_DESCRIPTORS, part, timeout_seconds)
         sender.send(data)
-        socket.send_fds(connection, [_IN_SOCKET], [receiver.fileno()])
+        send_descriptors(connection, _IN_SOCKET, [receiver.fileno()], timeout_seconds)
 
 
 def receive_message(
@@ -77,7 +106,7 @@ def _receive_packet(connection: socket.socket) -> tuple[bytes, list[int]]:
         # The peer closed with unread messages. Those that it sent are still queued.
         return _receive_packet(connection)
     if flags & socket.MSG_CTRUNC:
-        raise OSError("too many open files to receive a descriptor; raise `ulimit -n`")
+        raise OSError(errno.EMFILE, "too many open files to receive a descriptor")
     if not data:
         raise EOFError
     for descriptor in descriptors:

@@ -15,6 +15,7 @@ from tideover.agent.cache.mappings import allocate_huge_pages, map_file
 from tideover.errors import ConfigurationError
 from tideover.support.alignment import round_up
 from tideover.support.libc import create_memory_file
+from tideover.support.limits import describe_shortage, measure_usable_disk
 from tideover.support.units import format_size
 
 # A buffer that this many captures have not used is freed.
@@ -302,6 +303,10 @@ class BufferPool:
                 descriptor = self.create_file()
             if is_in_memory:
                 os.ftruncate(descriptor, capacity)
+            elif capacity - os.fstat(descriptor).st_size > measure_usable_disk(
+                self.spill_directory
+            ):
+                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
             has_huge_pages = is_in_memory and allocate_huge_pages(descriptor, 0, capacity)
             # Allocating now turns a full disk into an error here instead of a SIGBUS in a rank.
             os.posix_fallocate(descriptor, 0, capacity)
@@ -316,7 +321,8 @@ class BufferPool:
             location = "memory" if is_in_memory else self.spill_directory
             raise CacheError(
                 f"the piece cache could not allocate {format_size(capacity)} in {location}: "
-                f"{error.strerror}; see --cache-memory and --cache-directory"
+                f"{describe_shortage(error) or error.strerror}; see --cache-memory and "
+                "--cache-directory"
             ) from error
         if not is_in_memory:
             with self._lock:

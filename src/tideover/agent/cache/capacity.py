@@ -1,6 +1,5 @@
 """How much memory and disk the piece cache may use."""
 
-import shutil
 from collections.abc import Sequence
 
 from tideover.agent.cache.buffers import CacheError, get_capacity
@@ -10,6 +9,7 @@ from tideover.agent.memory import read_memory
 from tideover.agent.settings import NodeSettings
 from tideover.agent.startup.file_systems import is_in_memory
 from tideover.paging.slots import PAGE_BYTES
+from tideover.support.limits import limit_cache_size, measure_usable_disk
 from tideover.support.units import format_size
 
 # Left to the operating system and to the growth of the ranks.
@@ -39,7 +39,7 @@ def get_free_memory(settings: NodeSettings) -> int:
 def get_initial_budget(settings: NodeSettings) -> int:
     """Return the cache's memory budget for the time in which the size of the state is unknown."""
     if settings.cache_memory_bytes is not None:
-        return settings.cache_memory_bytes
+        return limit_cache_size(settings.cache_memory_bytes)
     return compute_budget(get_free_memory(settings), 0, 0, settings.parameters.replica_count)
 
 
@@ -124,7 +124,7 @@ def measure_disk_budget(context: NodeContext) -> int:
     try:
         if is_in_memory(pool.spill_directory):
             return 0  # It is part of the memory that the budget counts.
-        free_bytes = shutil.disk_usage(pool.spill_directory).free
+        free_bytes = measure_usable_disk(pool.spill_directory)
     except OSError:
         return 0
     return pool.disk_bytes + int(free_bytes * context.settings.memory_share)
@@ -150,7 +150,7 @@ def compute_budget(
     `bundle_bytes` is 0 until the node has ranks of a known size, which then get a third.
     """
     if not bundle_bytes:
-        return int(usable_bytes * (1 - MEMORY_RESERVE_SHARE) * 2 / 3)
+        return limit_cache_size(int(usable_bytes * (1 - MEMORY_RESERVE_SHARE) * 2 / 3))
     copy_count = count_cached_copies(replica_count) + count_pinned_copies(replica_count)
     required_bytes = copy_count * bundle_bytes - disk_bytes
-    return compute_default_budget(0, usable_bytes, bundle_bytes, required_bytes)
+    return limit_cache_size(compute_default_budget(0, usable_bytes, bundle_bytes, required_bytes))

@@ -1,51 +1,42 @@
-"""The Linux calls that `mmap` lacks: huge pages for memory files, and mappings at a set address."""
+"""The Linux calls that `mmap` lacks: huge pages for memory files, and aligned mappings."""
 
+import ctypes
 import mmap
 import os
+import weakref
 
 from tideover.support.alignment import round_up
-from tideover.support.libc import Call, call_kernel, get_address
+from tideover.support.libc import Call, call_kernel
 
 HUGE_PAGE_BYTES = 2 << 20
 
-_MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000
+_MAP_FIXED, _PROT_NONE = 0x10, 0
 _MADV_COLLAPSE = 25
 
 
-class AlignedMemory(mmap.mmap):
-    """Private memory that has `byte_count` bytes from a huge page boundary on.
-
-    Whatever is mapped over it is unmapped with it.
-
-    Attributes:
-        start: The boundary's offset.
-        address: The boundary's address.
-    """
-
-    start: int
-    address: int
-
-    def __new__(cls, byte_count: int) -> "AlignedMemory":
-        flags = mmap.MAP_PRIVATE | _MAP_NORESERVE
-        memory = super().__new__(cls, -1, byte_count + HUGE_PAGE_BYTES, flags=flags)
-        address = get_address(memory)
-        memory.address = round_up(address, HUGE_PAGE_BYTES)
-        memory.start = memory.address - address
-        return memory
-
-
-def map_file_at(address: int, byte_count: int, flags: int, descriptor: int, offset: int) -> None:
-    """Atomically replace the mapping at `address`."""
-    protection = mmap.PROT_READ | mmap.PROT_WRITE
-    call_kernel(Call.MMAP, address, byte_count, protection, flags | _MAP_FIXED, descriptor, offset)
+def _map_aligned(descriptor: int, offset: int, byte_count: int, flags: int) -> int:
+    """Return the address of a shared mapping that starts at a huge page boundary."""
+    # Memory that is inaccessible or shared is not charged, even with strict overcommit.
+    size, access = round_up(byte_count, mmap.PAGESIZE), mmap.PROT_READ | mmap.PROT_WRITE
+    anonymous, flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, flags | mmap.MAP_SHARED | _MAP_FIXED
+    start = call_kernel(Call.MMAP, 0, size + HUGE_PAGE_BYTES, _PROT_NONE, anonymous, -1, 0)
+    address = round_up(start, HUGE_PAGE_BYTES)
+    if address > start:
+        call_kernel(Call.MUNMAP, start, address - start)
+    call_kernel(Call.MUNMAP, address + size, start + HUGE_PAGE_BYTES - address)
+    try:
+        return call_kernel(Call.MMAP, address, size, access, flags, descriptor, offset)
+    except OSError:
+        call_kernel(Call.MUNMAP, address, size)
+        raise
 
 
 def map_file(descriptor: int, byte_count: int, *, is_populated: bool) -> memoryview:
-    """Return a shared mapping that is aligned for the file's huge pages."""
-    memory = AlignedMemory(byte_count)
-    flags = mmap.MAP_SHARED | (mmap.MAP_POPULATE if is_populated else 0)
-    map_file_at(memory.address, byte_count, flags, descriptor, 0)
-    return memoryview(memory)[memory.start : memory.start + byte_count]
+    """Return a shared mapping that is aligned for the file's huge pages. It ends with its views."""
+    address = _map_aligned(descriptor, 0, byte_count, mmap.MAP_POPULATE if is_populated else 0)
+    memory = (ctypes.c_ubyte * byte_count).from_address(address)
+    weakref.finalize(memory, call_kernel, Call.MUNMAP, address, byte_count).atexit = False
+    return memoryview(memory).cast("B")
 
 
 def allocate_huge_pages(descriptor: int, start: int, end: int) -> bool:
@@ -58,10 +49,12 @@ def allocate_huge_pages(descriptor: int, start: int, end: int) -> bool:
         return False
     for offset in range(start, end, HUGE_PAGE_BYTES):
         os.pwrite(descriptor, b"\0", offset)  # The kernel does not collapse an empty range.
-    with AlignedMemory(byte_count) as memory:
-        map_file_at(memory.address, byte_count, mmap.MAP_SHARED, descriptor, start)
+    try:
+        address = _map_aligned(descriptor, start, byte_count, 0)
         try:  # mmap.madvise would hold the interpreter's lock.
-            call_kernel(Call.MADVISE, memory.address, byte_count, _MADV_COLLAPSE)
-        except OSError:
-            return False
+            call_kernel(Call.MADVISE, address, byte_count, _MADV_COLLAPSE)
+        finally:
+            call_kernel(Call.MUNMAP, address, byte_count)
+    except OSError:
+        return False
     return True

@@ -2,9 +2,7 @@
 
 import contextlib
 import fcntl
-import math
 import os
-import shutil
 import socket
 import threading
 from collections import deque
@@ -38,6 +36,7 @@ from tideover.paging.kernel import page_streams, store_io
 from tideover.paging.slots import DISK_SLOT, MIN_PACKED, MISSING, PAGE_BYTES, SLOT_MASK
 from tideover.support.alignment import round_up
 from tideover.support.libc import create_memory_file, get_address
+from tideover.support.limits import limit_cache_size, measure_usable_disk
 from tideover.support.units import format_size
 
 HUGE_PAGE_SLOTS = HUGE_PAGE_BYTES // PAGE_BYTES
@@ -47,8 +46,6 @@ MIN_MEMORY_RUN_PAGES = 16
 MIN_DISK_RUN_PAGES = 64
 # The memory file keeps the size that it has needed during this many captures.
 DEMAND_CAPTURE_COUNT = 8
-# The disk file leaves this share of the free space to the node's other files.
-DISK_RESERVE_SHARE = 0.05
 
 
 def create_scratch(page_count: int = store_io.SCRATCH_PAGES) -> memoryview:
@@ -83,7 +80,7 @@ class PageStore:
         self._files = files = store_io.Files.create()
         files.memory_descriptor, files.disk_descriptor = create_memory_file("tideover-pages"), -1
         # The mapping never moves, since native code uses it without a lock.
-        mapped_bytes = round_up(psutil.virtual_memory().total, HUGE_PAGE_BYTES)
+        mapped_bytes = round_up(limit_cache_size(psutil.virtual_memory().total), HUGE_PAGE_BYTES)
         self._view = map_file(files.memory_descriptor, mapped_bytes, is_populated=False)
         files.memory_address = get_address(self._view)
         self._has_direct_io = False
@@ -365,9 +362,9 @@ class PageStore:
             return False
         with self._disk_lock:
             try:
-                free_bytes = shutil.disk_usage(pool.spill_directory).free * (1 - DISK_RESERVE_SHARE)
+                free_bytes = measure_usable_disk(pool.spill_directory)
                 page_count = round_up(page_count, HUGE_PAGE_SLOTS)
-                page_count = min(page_count, math.floor(free_bytes / PAGE_BYTES))
+                page_count = min(page_count, free_bytes // PAGE_BYTES)
                 if page_count < MIN_DISK_RUN_PAGES:
                     return False
                 offset = tier.slot_count * PAGE_BYTES

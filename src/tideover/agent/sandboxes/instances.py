@@ -57,6 +57,7 @@ class Instances:
         self._stalled_since: dict[tuple[str, int], float | None] = {}
         self._reserved_bytes = 0
         self._gate_step: int | None = None
+        self._unstarted_ids: set[str] = set()  # A shortage has kept these from starting.
 
     @property
     def is_restoring(self) -> bool:
@@ -113,6 +114,7 @@ class Instances:
         """Start an instance, or pass the instruction to it."""
         instance_id = instruction.instance_id
         if isinstance(instruction, instructions.StartInstance):
+            self._unstarted_ids.add(instance_id)
             self.instances[instance_id] = SandboxInstance(
                 self._context,
                 self.fork_server,
@@ -121,7 +123,10 @@ class Instances:
                 self._print_lines,
                 self._print_error_text,
             )
+            self._unstarted_ids.remove(instance_id)
             self.instances[instance_id].set_gate(self._gate_step)
+        elif instance_id in self._unstarted_ids:
+            return
         else:
             self.instances[instance_id].execute(instruction)
         if isinstance(instruction, instructions.StopInstance):

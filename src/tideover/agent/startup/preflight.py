@@ -1,11 +1,12 @@
 """Refuses a machine that cannot run its nodes, before any rank starts."""
 
-import resource
+import importlib
 import socket
 
 from tideover.agent.memory import read_memory
 from tideover.agent.settings import NodeSettings
 from tideover.errors import ConfigurationError
+from tideover.support import limits
 from tideover.support.console import print_message
 from tideover.support.listener import create_listener
 from tideover.support.units import format_size
@@ -13,9 +14,8 @@ from tideover.support.units import format_size
 # Measured in journal/preflight.md. Memory is a lower bound, for a program without state.
 _BYTES_PER_PROCESS = 5_000_000
 _PROCESSES_PER_NODE = 2
-_BASE_DESCRIPTOR_COUNT = 64
-_DESCRIPTORS_PER_RANK = 14
-_DESCRIPTORS_PER_NODE = 2
+_MIN_FREE_ADDRESS_SPACE_BYTES = 640 << 20
+_ADDRESS_SPACE_PER_RANK = 2 * limits.MIN_ARENA_BYTES
 CONNECT_TIMEOUT_SECONDS = 3.0
 
 
@@ -34,19 +34,26 @@ def check_memory(settings: NodeSettings, local_node_count: int) -> None:
         )
 
 
-def check_descriptor_limit(settings: NodeSettings, node_count: int) -> None:
-    """Any node may become the coordinator. Agents raise their soft limit to the hard one."""
-    rank_count = settings.parameters.group_size
-    required_count = (
-        _BASE_DESCRIPTOR_COUNT
-        + _DESCRIPTORS_PER_RANK * rank_count
-        + _DESCRIPTORS_PER_NODE * node_count
-    )
-    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    if hard_limit < required_count:
+def check_limits(rank_count: int, node_count: int) -> None:
+    """Check `ulimit` for nodes of `rank_count` ranks. Any node may become the coordinator."""
+    required_count = limits.count_required_descriptors(rank_count, node_count)
+    if (hard_limit := limits.get_descriptor_limit()) < required_count:
         raise ConfigurationError(
             f"{node_count} nodes with --ranks-per-node {rank_count} need {required_count} file "
             f"descriptors per agent, but the hard limit (`ulimit -Hn`) is {hard_limit}"
+        )
+    if (limit_bytes := limits.get_address_space_limit()) is None:
+        return
+    importlib.import_module("tideover.agent.main")  # This process then has an agent's size.
+    required_bytes = max(
+        limits.measure_initial_address_space() + _MIN_FREE_ADDRESS_SPACE_BYTES,
+        _ADDRESS_SPACE_PER_RANK * rank_count,
+    )
+    if limit_bytes < required_bytes:
+        raise ConfigurationError(
+            f"a node with --ranks-per-node {rank_count} needs an address space of "
+            f"{format_size(required_bytes)}, but the limit (`ulimit -v`) is "
+            f"{format_size(limit_bytes)}"
         )
 
 

@@ -17,6 +17,7 @@ from tideover.native.structures import Int32Array, Int64Array, Structure, get_si
 from tideover.support.address_space import RUNTIME_ADDRESSES, get_first_runtime_descriptor
 from tideover.support.alignment import round_up
 from tideover.support.libc import PAGE_SIZE, Call, call_kernel, create_memory_file
+from tideover.support.limits import MIN_ARENA_BYTES, get_address_space_limit
 from tideover.support.procfs import read_cpu_flags
 from tideover.transport.engine import rings, sockets, state
 from tideover.transport.engine.flow_control import compute_window
@@ -32,6 +33,8 @@ CHANNELS_ADDRESS = _QUERY_ARENAS.stop
 WORDS_ADDRESS = RUNTIME_ADDRESSES.start + 511 * _GIB
 MAILBOXES_ADDRESS = WORDS_ADDRESS + _GIB // 2
 _QUERY_ARENA_SIZE = 32 << 20
+# Under `ulimit -v`, an arena takes this share of its rank's, and all together of the supervisor's.
+_RANK_ADDRESS_SPACE_SHARE, _SUPERVISOR_ADDRESS_SPACE_SHARE = 1 / 16, 1 / 2
 _MAP_FIXED_NOREPLACE = 0x100000
 
 _POLL_NANOSECONDS = 10_000_000
@@ -53,9 +56,24 @@ def store_bytes(data: bytes) -> int:
     return address
 
 
+def compute_arena_size(settings: MpiSettings, pid: int) -> int:
+    """Return the size for the communicating process `pid`, or with 0 for one of this limit."""
+    size = _get_arena_spacing(settings)
+    supervisor_share = _SUPERVISOR_ADDRESS_SPACE_SHARE / settings.local_rank_count
+    for process, share in ((pid, _RANK_ADDRESS_SPACE_SHARE), (0, supervisor_share)):
+        if (limit := get_address_space_limit(process)) is not None:
+            size = min(size, max(MIN_ARENA_BYTES, int(share * limit) & -PAGE_SIZE))
+    return size
+
+
+def _get_arena_spacing(settings: MpiSettings) -> int:
+    share_count = max(settings.local_rank_count, min(settings.rank_count, 32))
+    return 256 * _GIB // share_count & -PAGE_SIZE
+
+
 def _map_file(descriptor: int, addresses: range, size: int) -> int:
     access, flags = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED | _MAP_FIXED_NOREPLACE
-    for address in range(addresses.start, addresses.stop - size + 1, size):
+    for address in addresses[:-1]:
         try:
             call_kernel(Call.MMAP, address, size, access, flags, descriptor, 0)
         except OSError as error:
@@ -66,18 +84,21 @@ def _map_file(descriptor: int, addresses: range, size: int) -> int:
             call_kernel(Call.MADVISE, address, size, mmap.MADV_DONTDUMP)
             return address
     raise ProgramError(
-        f"More than {len(addresses) // size} processes of one node use MPI at the same time."
+        f"More than {len(addresses) - 1} processes of one node use MPI at the same time."
     )
 
 
 class Arena:
     """A sparse memory file with the library, then `plane`, then its heap."""
 
-    def __init__(self, settings: MpiSettings, rank: int, communicates: bool) -> None:
+    def __init__(self, settings: MpiSettings, rank: int, communicates: bool, pid: int = 0) -> None:
         image, addresses, self.size = read_engine_image(), _QUERY_ARENAS, _QUERY_ARENA_SIZE
+        spacing = self.size
         if communicates:
-            share_count = max(settings.local_rank_count, min(settings.rank_count, 32))
-            addresses, self.size = _ARENAS, 256 * _GIB // share_count & -PAGE_SIZE
+            addresses, spacing = _ARENAS, _get_arena_spacing(settings)
+            self.size = compute_arena_size(settings, pid)
+        addresses = range(addresses.start, addresses.stop + 1, spacing)
+        self._is_limited = self.size < spacing
         self.descriptor = create_memory_file(f"tideover-mpi-{rank}")
         os.ftruncate(self.descriptor, self.size)
         self.address = _map_file(self.descriptor, addresses, self.size)
@@ -101,9 +122,10 @@ class Arena:
         plane, engine = self.plane, self.plane.engine
         prefix = f"tideover: the MPI library of rank {rank}"
         plane.failure_message = store_bytes(f"{prefix} cannot continue\0".encode())
+        advice = ", which is what `ulimit -v` leaves it" * self._is_limited
         plane.heap.exhaustion_message = store_bytes(
             f"{prefix} needs more than {self.size >> 20} MiB for unreceived messages and "
-            "packed buffers\0".encode()
+            f"packed buffers{advice}\0".encode()
         )
         plane.first_descriptor = get_first_runtime_descriptor()
         plane.buckets = Buckets(heap.allocate(8 * BUCKET_COUNT))  # New memory is zeroed.
