@@ -154,24 +154,23 @@ def test_pool_that_works_while_the_rank_waits_is_no_deadlock(sandbox_job):
     assert "deadlock: no rank can continue" in job.launcher.stderr
 
 
-def test_status_names_a_stopped_child_and_shows_calls_without_steps(sandbox_job):
+def test_status_names_an_obstacle_and_shows_calls_without_steps(sandbox_job):
     source = """
-        import signal, subprocess, time
+        import os, time
         from gate import is_released
         from mpi4py import MPI
 
-        child = subprocess.Popen(["sleep", "infinity"])
-        child.send_signal(signal.SIGSTOP)
+        os.read(descriptor := os.open("/proc/meminfo", os.O_RDONLY), 1)
         while not is_released():
             MPI.COMM_WORLD.sendrecv(0, 0)
             time.sleep(0.05)
-        child.kill()
+        os.close(descriptor)
     """
     add_program(sandbox_job, source)
     sandbox_job.start(1, 1, "--checkpoint-interval", "1s", "model.py")
     status = sandbox_job.job.wait_for_status(
-        lambda status: "stopped by a signal" in status.message and status.call_count > 1
+        lambda status: "is reading /proc/meminfo" in status.message and status.call_count > 1
     )
-    assert status.message.startswith("no checkpoint can be taken: process ")
+    assert status.message.startswith("no checkpoint can be taken: rank 0 ")
     sandbox_job.finish()
     assert "no checkpoint can be taken" in sandbox_job.job.launcher.stderr

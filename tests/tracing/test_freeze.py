@@ -3,7 +3,6 @@
 import contextlib
 import signal
 
-import psutil
 import pytest
 
 from tests.namespaces.harness import has_ended, read_status, stop_process, wait_until
@@ -69,18 +68,6 @@ def test_freeze_ends_if_the_steps_out_of_the_vdso_are_slower_than_the_clocks_tic
     driver.read_value()
     for _ in range(20):
         assert driver.freeze_and_thaw()[pid][pid].instruction_pointer not in addresses
-
-
-def test_stopped_child_asks_for_a_retry_and_stays_stopped(driver):
-    driver.start_expressions("child = subprocess.Popen(['sleep', 'infinity'])")
-    driver.evaluate("child.send_signal(signal.SIGSTOP), os.waitpid(child.pid, os.WUNTRACED)")
-    for _ in range(2):
-        with pytest.raises(RetryError, match=r"process \d+ is stopped by a signal"):
-            driver.call("freeze")
-    assert driver.list_ranks()[1].status() == psutil.STATUS_TRACING_STOP
-    driver.evaluate("child.send_signal(signal.SIGCONT)")
-    driver.wait_until_blocked(2)
-    assert len(driver.freeze_and_thaw()) == 2
 
 
 def test_process_without_its_main_thread_asks_for_a_retry(driver):

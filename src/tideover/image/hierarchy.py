@@ -6,6 +6,7 @@ import itertools
 import os
 import resource
 import signal
+import struct
 import sys
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
@@ -19,6 +20,8 @@ from tideover.image.retention import find_retained_path
 from tideover.image.state import InspectedProcess, Restoration
 from tideover.support import procfs
 from tideover.support.libc import Call, call_kernel
+from tideover.tracing.batch import CallBatch
+from tideover.tracing.ptrace import SIGNAL_INFO_BYTES, WAIT_ALL
 from tideover.tracing.queries import ProcessAnswers
 from tideover.tracing.stopped import StoppedProcess, StoppedThread
 
@@ -26,6 +29,7 @@ _LAST_PID_PATH = "/proc/sys/kernel/ns_last_pid"
 # Fields of /proc/PID/stat.
 _NAME, _STATE, _PARENT, _GROUP, _SESSION, _EXIT_SIGNAL, _WAIT_STATUS = 2, 3, 4, 5, 6, 38, 52
 _CLONE_VM = 0x100
+_CHILD_STATUS = struct.Struct("24xi")  # si_status of siginfo_t
 _KCMP_RESOURCES = {1: "memory", 2: "descriptor table", 3: "working directory"}
 
 
@@ -77,6 +81,9 @@ def save_hierarchy(
         for resource_type, resource_name in _KCMP_RESOURCES.items():
             if not call_kernel(Call.KCMP, pid, parent_pid, resource_type):
                 raise RetryError(f"{label} shares the {resource_name} of its parent")
+        process.is_stopped = stopped[pid].is_group_stopped
+        if process.is_stopped and parent_pid in stopped:
+            process.stop_signal = _wait_for_stop(stopped[parent_pid], pid, os.WNOWAIT)
         live_processes.append(InspectedProcess(stopped[pid], section, label, answers[pid], fields))
         for tid in stopped[pid].threads:
             children = procfs.read_file(f"/proc/{pid}/task/{tid}/children").split()
@@ -86,6 +93,16 @@ def save_hierarchy(
     if (adopted := _Relations(processes).find_adopted_process()) is not None:
         raise RetryError(f"{labels[adopted.pid]} was adopted from another session")
     return processes, live_processes
+
+
+def _wait_for_stop(parent: StoppedProcess, pid: int, options: int = 0) -> int:
+    """Return the stop signal that waitid(2) reports to `parent` for its child `pid`, or 0."""
+    batch = CallBatch()
+    address = batch.add_data(bytes(SIGNAL_INFO_BYTES))
+    options |= os.WSTOPPED | os.WNOHANG | WAIT_ALL
+    batch.add_call(Call.WAITID, os.P_PID, pid, address, options, 0)
+    parent.leader.run_batch(batch)
+    return int(_CHILD_STATUS.unpack(batch.get_data(address, _CHILD_STATUS.size))[0])
 
 
 class _Relations:
@@ -125,6 +142,7 @@ def restore_hierarchy(restoration: Restoration) -> dict[int, StoppedProcess]:
     builder.create_trees()
     builder.join_groups()
     builder.end_processes()
+    builder.stop_processes()
     return builder.created
 
 
@@ -205,6 +223,14 @@ class _HierarchyBuilder(_Relations):
         for process in self.processes.values():
             if process.state is None:
                 self.created.pop(process.pid).terminate(process.wait_status)
+
+    def stop_processes(self) -> None:
+        """`restore_signals` discards the SIGCHLD that this sends."""
+        for process in self.processes.values():
+            if process.is_stopped:
+                self.created[process.pid].enter_group_stop(process.stop_signal or signal.SIGSTOP)
+                if not process.stop_signal and process.parent_pid in self.created:
+                    _wait_for_stop(self.created[process.parent_pid], process.pid)
 
     def _create_tree(self, process: Process, parent: StoppedThread | None) -> None:
         stack_limits = get_stack_limits(process.state.attributes) if process.state else None

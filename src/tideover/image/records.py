@@ -309,7 +309,10 @@ class ProcessState(Record):
 
 
 class Process(Record):
-    """`parent_tid` is the thread whose child it is. A zombie has a `wait_status` and no `state`."""
+    """`parent_tid` is the thread whose child it is. A zombie has a `wait_status` and no `state`.
+
+    If it `is_stopped` by a signal, `stop_signal` is what its parent's wait(2) has yet to report.
+    """
 
     pid: int
     parent_pid: int
@@ -319,6 +322,8 @@ class Process(Record):
     wait_status: int = 0
     state: ProcessState | None = None
     has_exit_signal: bool = True  # SIGCHLD.
+    is_stopped: bool = False
+    stop_signal: int = 0
 
 
 class SystemVObject(Record):

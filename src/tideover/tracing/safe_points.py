@@ -12,6 +12,7 @@ from tideover.tracing.arch import Registers
 _CRITICAL_SECTION_OFFSET = 8  # Of rseq_cs in struct rseq.
 _CRITICAL_SECTION = struct.Struct("8xQQQ")  # start_ip, post_commit_offset and abort_ip
 _TRAP_BIT = 1 << signal.SIGTRAP - 1
+_ALL_SIGNALS = (1 << 64) - 1
 _STEP_CODES = (1, 2)  # TRAP_BRKPT after a system call, and TRAP_TRACE
 # The calls that the vDSO makes where it has no shortcut.
 _VDSO_CALLS = (Call.CLOCK_GETTIME, Call.CLOCK_GETRES, Call.GETTIMEOFDAY, Call.GETRANDOM)
@@ -46,13 +47,14 @@ class VdsoExit:
             machine single steps may never get to its end.
     """
 
-    def __init__(self, tid: int, addresses: range) -> None:
+    def __init__(self, tid: int, addresses: range, blocks_signals: bool) -> None:
         self._tid, self._addresses = tid, addresses
         self.is_looping, self._visited_addresses = False, set[int]()
         self._signal_mask = ptrace.read_signal_mask(tid)
         self.was_trap_ignored = bool(int(procfs.read_status(tid)["SigIgn"], 16) & _TRAP_BIT)
         # A step's SIGTRAP resets the handler if it is blocked.
-        ptrace.write_signal_mask(tid, self._signal_mask & ~_TRAP_BIT)
+        mask = _ALL_SIGNALS if blocks_signals else self._signal_mask
+        ptrace.write_signal_mask(tid, mask & ~_TRAP_BIT)
 
     def is_finished(self) -> bool:
         """Call once after each step. The steps end outside the vDSO, or when it `is_looping`."""
@@ -65,12 +67,13 @@ class VdsoExit:
         ptrace.write_signal_mask(self._tid, self._signal_mask)
 
 
-def begin_vdso_exit(tid: int, registers: Registers) -> VdsoExit | None:
-    """Return None if the thread is not in the vDSO."""
+def begin_vdso_exit(tid: int, registers: Registers, *, blocks_signals: bool) -> VdsoExit | None:
+    """Return None if the thread is not in the vDSO. With `blocks_signals`, they stay pending."""
     if registers.call_number >= 0 and registers.call_number not in _VDSO_CALLS:
         return None
     addresses = procfs.find_vdso(tid)
-    return VdsoExit(tid, addresses) if registers.instruction_pointer in addresses else None
+    is_inside = registers.instruction_pointer in addresses
+    return VdsoExit(tid, addresses, blocks_signals) if is_inside else None
 
 
 def is_step_signal(info: bytes) -> bool:

@@ -235,7 +235,25 @@ class StoppedThread:
             return False
         if status >> 8 != signal.SIGSTOP:
             raise OSError(f"thread {self.tid} got signal {status >> 8} in an injected call")
-        return True
+        return not self._tracee.is_group_stopped  # SIGCONT would discard it too.
+
+    def take_stop_signal(self, number: int) -> bool:
+        """Return whether signal `number`, with the default action, has stopped the process."""
+        self._block_signals()
+        ptrace.write_signal_mask(self.tid, _ALL_BITS ^ 1 << number - 1)
+        os.kill(self.process.pid, number)
+        while self._run_with_signal(0) >> 8 != number:
+            pass
+        self._tracee.interrupt()  # For a stop even if the signal has no effect.
+        status = self._run_with_signal(number)
+        ptrace.write_signal_mask(self.tid, _ALL_BITS)
+        return os.WSTOPSIG(status) == number
+
+    def _run_with_signal(self, number: int) -> int:
+        ptrace.send_request(Request.CONT, self.tid, 0, number)
+        if not os.WIFSTOPPED(status := self._trees.statuses.take_status(self.tid)):
+            self._check_status(status)
+        return status
 
     def _wait_for_clone(self, pid: int, tid: int) -> Tracee:
         if not os.WIFSTOPPED(status := self._trees.statuses.take_status(tid)):
@@ -270,6 +288,20 @@ class StoppedProcess:
     @property
     def leader(self) -> StoppedThread:
         return self.threads[self.pid]
+
+    @property
+    def is_group_stopped(self) -> bool:
+        """Whether a signal has stopped the process, which then stays stopped after the thaw."""
+        return self.trees.tracees[self.pid].is_group_stopped
+
+    def enter_group_stop(self, number: int) -> None:
+        """Stop this new process by signal `number`, which sends SIGCHLD. Calls can still run."""
+        # In an orphaned process group, only SIGSTOP has that effect.
+        is_stopped = any(map(self.leader.take_stop_signal, (number, signal.SIGSTOP)))
+        assert is_stopped
+        for thread in self.threads.values():
+            self.trees.tracees[thread.tid].is_group_stopped = True
+            thread.run_to_event_stop()
 
     def read_memory(self, address: int, size: int) -> bytes:
         return libc.read_memory(self.pid, address, size)

@@ -284,7 +284,7 @@ class Tracer:
             virtual_cpu.enable_faulting(item for one in processes for item in one.threads.values())
 
     def _hold_threads(self, timeout_seconds: float, restarts_calls: bool) -> None:
-        deadline = time.monotonic() + timeout_seconds
+        deadline, refreshed_pids = time.monotonic() + timeout_seconds, set(self._trees.processes)
         while True:
             self._handle_statuses()
             for description in self._refusals.values():
@@ -302,6 +302,8 @@ class Tracer:
             running = [tracee for tracee in self._tracees.values() if not tracee.is_held]
             # A held thread can have been killed since, as by another one's exit.
             if not running and all(map(self._confirm_hold, self._tracees.values())):
+                if self._refresh_group_stops(refreshed_pids):
+                    continue
                 break
             if not self._statuses.wait_until_readable(_EXIT_POLL_SECONDS):
                 self._check_main_threads(running)
@@ -312,9 +314,22 @@ class Tracer:
                     f"thread {running[0].tid} of process {running[0].pid} did not stop"
                     f" within {timeout_seconds:g} s"
                 )
+
+    def _refresh_group_stops(self, refreshed_pids: set[int]) -> bool:
+        """Give the threads of each stopped process a new stop. Return whether there was any.
+
+        Since a thread was held, another one may have stopped or continued its process. Now all
+        are held, so the new stops show the final state.
+        """
+        pids = {item.pid for item in self._tracees.values() if item.is_group_stopped}
+        pids -= refreshed_pids
+        refreshed_pids |= pids
         for tracee in self._tracees.values():
-            if tracee.is_group_stopped:
-                raise RetryError(f"process {tracee.pid} is stopped by a signal")
+            if tracee.pid in pids:
+                tracee.is_held = False
+                with contextlib.suppress(ProcessLookupError):
+                    self._resume(tracee)
+        return bool(pids)
 
     def _list_running_pids(self) -> set[int | None]:
         """Return the processes that a freeze cannot hold yet."""
@@ -485,7 +500,7 @@ class Tracer:
 
     def _handle_event_stop(self, tracee: Tracee) -> None:
         tid = tracee.tid
-        if tid in self._vdso_exits and not tracee.is_group_stopped:
+        if tid in self._vdso_exits:
             self._resume(tracee)
             return
         registers = tracee.restore_registers()
@@ -493,7 +508,9 @@ class Tracer:
             self._continue_program(tracee, registers)
             return
         tracee.accept_signals()
-        if not tracee.is_group_stopped and (steps := safe_points.begin_vdso_exit(tid, registers)):
+        if steps := safe_points.begin_vdso_exit(
+            tid, registers, blocks_signals=tracee.is_group_stopped
+        ):
             self._vdso_exits[tid] = steps
             if steps.was_trap_ignored:
                 self._trap_ignoring_pids.add(tracee.pid)
@@ -548,7 +565,8 @@ class Tracer:
             is_step = safe_points.is_step_signal(info)
             if not is_step or steps.is_finished():
                 self._vdso_exits.pop(tid).restore_signal_mask()
-            if is_step and steps.is_looping:  # The freeze interrupts it again, somewhere else.
+            if is_step and steps.is_looping and not tracee.is_group_stopped:
+                # The freeze interrupts it again, somewhere else.
                 ptrace.send_request(Request.CONT, tid)
                 time.sleep(_VDSO_LOOP_SECONDS)
                 return
@@ -611,6 +629,8 @@ class Tracer:
         request = Request.SYSCALL if tracee.needs_call_stops else Request.CONT
         if tracee.tid in self._vdso_exits:
             request = request if tracee.needs_exit_stop else Request.SINGLESTEP
-        elif self._is_freezing and tracee.pid not in self._list_running_pids():
+        elif tracee.is_group_stopped or (
+            self._is_freezing and tracee.pid not in self._list_running_pids()
+        ):
             tracee.interrupt()  # Any other stop cancels an earlier request.
         ptrace.send_request(request, tracee.tid, 0, signal_number)

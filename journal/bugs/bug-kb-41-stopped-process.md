@@ -1,0 +1,12 @@
+# KB-41: a process that a signal had stopped blocked every checkpoint
+
+Found by an independent tester (a language model). A rank that stopped a child with SIGSTOP for longer than half of `--max-loss` failed the job.
+
+- Cause: A freeze refused such a process, since no image had its state.
+- Fix: A traced thread can run the tracer's calls in a group stop, so the capture is the usual one. It adds the stop, and the signal that the parent's `waitid(WNOWAIT)` has yet to report.
+  A restore stops the new process before it has handlers, and lets the parent consume the report if the original had. The SIGCHLD is discarded like that of a zombie.
+- A thread can be held before another one stops or continues its process. So once all are held, each thread of a stopped process takes one more ptrace stop, which shows the final state.
+- A stopped thread is stepped out of the vDSO with all signals blocked. A second pending SIGSTOP is dropped, as SIGCONT would drop it.
+- Tests: `tests/tracing/test_stopped_processes.py`
+- Cost: None without a stopped process. `Process` has two more fields, with defaults.
+- Remains: A restore loses a continuation that `WCONTINUED` has not reported yet. The other obstacles of [the manual](../../docs/programs.md#what-stops-a-job) hold state that the kernel does not show or that a peer outside has, and stop the job by name.
