@@ -6,7 +6,7 @@ import ctypes
 import socket
 import struct
 import weakref
-from typing import Any, cast
+from typing import Any, Protocol, cast
 
 from tideover.errors import StoreError
 from tideover.store.base import Store
@@ -15,6 +15,10 @@ _SO_ATTACH_FILTER = 26
 _SO_DETACH_FILTER = 27
 # One classic BPF instruction, "return 0", which drops every incoming packet.
 _DROP_ALL = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))
+
+
+class _Socket(Protocol):
+    def setsockopt(self, level: int, option: int, value: int | bytes, /) -> None: ...
 
 
 class Partition:
@@ -28,13 +32,16 @@ class Partition:
         self.is_healed = asyncio.Event()
         self.is_healed.set()
         self.is_store_reachable = True
-        self._sockets: weakref.WeakSet[socket.socket] = weakref.WeakSet()
+        self._sockets: weakref.WeakSet[_Socket] = weakref.WeakSet()
 
-    def add(self, connection: socket.socket) -> None:
+    def add(self, connection: _Socket) -> None:
         """Subject a socket to this and later partitions."""
         self._sockets.add(connection)
         if not self.is_healed.is_set():
             self._apply(connection)
+
+    def discard(self, connection: _Socket) -> None:
+        self._sockets.discard(connection)
 
     def set(self, is_partitioned: bool, is_store_reachable: bool) -> None:
         """Start or end the partition."""
@@ -50,7 +57,7 @@ class Partition:
         """Return a store that fails while it is unreachable."""
         return cast(Store, _PartitionedStore(store, self))
 
-    def _apply(self, connection: socket.socket) -> None:
+    def _apply(self, connection: _Socket) -> None:
         with contextlib.suppress(OSError):  # The socket is closed, or has no filter to detach.
             if self.is_healed.is_set():
                 connection.setsockopt(socket.SOL_SOCKET, _SO_DETACH_FILTER, 0)

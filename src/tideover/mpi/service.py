@@ -15,6 +15,7 @@ from tideover.mpi.data_plane.client import CLIENT_VERSION
 from tideover.mpi.data_plane.constants import STOP_REQUEST
 from tideover.mpi.data_plane.usage_checks import CHECKS_VARIABLE
 from tideover.mpi.hosting.arena import Arena
+from tideover.mpi.hosting.backlogs import RankSocket
 from tideover.mpi.hosting.events import EventSet
 from tideover.mpi.hosting.loader import read_engine_image
 from tideover.mpi.hosting.payloads import PayloadReader, PayloadWriter, StreamSource
@@ -28,6 +29,8 @@ from tideover.mpi.objects.control_plane import create_control_plane
 from tideover.mpi.settings import MpiHost, MpiSettings, MpiStatus
 from tideover.native import build
 from tideover.support import procfs
+from tideover.support.channel import send_descriptors
+from tideover.support.socket_holder import HeldSocket, HolderLink
 from tideover.transport.shared_memory import GroupChannels
 
 # The client's version, its rank and the address of its variables.
@@ -35,6 +38,8 @@ _GREETING = struct.Struct("<3q")
 _CREDENTIALS = struct.Struct("3i")
 # No descriptor tells that a thread has left the engine, or that descriptors in flight have arrived.
 _RETRY_SECONDS = 0.0003
+# During a drain, the holders are asked for their readable sockets after this pause.
+_HOLDER_POLL_SECONDS = 0.001
 
 
 def build_libraries() -> None:
@@ -69,6 +74,8 @@ class MpiService:
         self._new_connections: set[socket.socket] = set()
         self._drained_sockets: set[socket.socket] | None = None
         self._drained_groups: Collection[int] | None = None
+        self._holders: list[HolderLink] = []
+        self._drained_held_sockets: dict[int, tuple[Rank, HeldSocket]] = {}  # By socket id.
         self._events = EventSet()
         self._log = GroupLog(self._events)
         self._replayers: dict[int, LogReplayer] = {}
@@ -97,7 +104,21 @@ class MpiService:
 
     def add_connection(self, rank: int, peer_rank: int, descriptor: int) -> None:
         """Take ownership of `descriptor`."""
-        connection = self._ranks[rank].add_connection(peer_rank, descriptor)
+        self._add_socket(rank, peer_rank, socket.socket(fileno=descriptor))
+
+    def add_holder(self, descriptor: int) -> None:
+        """Take ownership of `descriptor`, the channel to a new holder of sockets."""
+        for holder in list(filter(HolderLink.has_ended, self._holders)):
+            self._holders.remove(holder)
+            holder.channel.close()
+        self._holders.append(HolderLink(socket.socket(fileno=descriptor)))
+
+    def add_held_connection(self, rank: int, peer_rank: int, socket_id: int) -> None:
+        """Take ownership of a socket of the newest holder."""
+        self._add_socket(rank, peer_rank, HeldSocket(self._holders[-1], socket_id))
+
+    def _add_socket(self, rank: int, peer_rank: int, connection: RankSocket) -> None:
+        self._ranks[rank].add_connection(peer_rank, connection)
         if self._drained_sockets is not None:
             self._watch_link(self._ranks[rank], connection)
         self._flush_notices(self._ranks[rank])
@@ -200,6 +221,7 @@ class MpiService:
         for connection in self._drained_sockets or ():
             self._events.unwatch(connection.fileno())
         self._drained_sockets = None
+        self._drained_held_sockets.clear()
 
     def unpark(self) -> None:
         self.stop_drain()
@@ -292,7 +314,8 @@ class MpiService:
         self._log.stop()
         for rank in self._ranks.values():
             rank.close()
-        for connection in (self._listener, *self._new_connections):
+        channels = (holder.channel for holder in self._holders)
+        for connection in (self._listener, *self._new_connections, *channels):
             connection.close()
         self._channels.close()
         self._events.close()
@@ -330,19 +353,40 @@ class MpiService:
         self._events.unwatch(connection.fileno())
         connection.close()
 
-    def _watch_link(self, rank: Rank, connection: socket.socket) -> None:
+    def _watch_link(self, rank: Rank, connection: RankSocket) -> None:
+        if not self._is_in_groups(self._drained_groups, rank.backlogs.sockets[connection]):
+            return
+        if isinstance(connection, HeldSocket):
+            if not self._drained_held_sockets:
+                self._events.set_timer(self._drain_held_sockets, _HOLDER_POLL_SECONDS)
+            self._drained_held_sockets[connection.socket_id] = rank, connection
+            return
         drained_sockets = self._drained_sockets
         assert drained_sockets is not None
 
         def drain_link() -> None:
-            if not rank.backlogs.drain_socket(connection, self._log.senders.get(rank.rank)):
+            if not self._drain_link(rank, connection):
                 drained_sockets.remove(connection)
                 self._events.unwatch(connection.fileno())
-                self._host.report_link_lost(rank.rank, rank.backlogs.sockets[connection])
 
-        if self._is_in_groups(self._drained_groups, rank.backlogs.sockets[connection]):
-            drained_sockets.add(connection)
-            self._events.watch(connection.fileno(), drain_link)
+        drained_sockets.add(connection)
+        self._events.watch(connection.fileno(), drain_link)
+
+    def _drain_link(self, rank: Rank, connection: RankSocket) -> bool:
+        """Return False if the connection has ended."""
+        is_open = rank.backlogs.drain_socket(connection, self._log.senders.get(rank.rank))
+        if not is_open:
+            self._host.report_link_lost(rank.rank, rank.backlogs.sockets[connection])
+        return is_open
+
+    def _drain_held_sockets(self) -> None:
+        sockets = self._drained_held_sockets
+        for holder in {connection.holder for _, connection in sockets.values()}:
+            for socket_id in holder.list_readable():
+                if socket_id in sockets and not self._drain_link(*sockets[socket_id]):
+                    del sockets[socket_id]
+        if sockets:
+            self._events.set_timer(self._drain_held_sockets, _HOLDER_POLL_SECONDS)
 
     def _is_in_groups(self, groups: Collection[int] | None, rank: int) -> bool:
         return groups is None or rank // self._settings.group_size in groups
@@ -392,9 +436,8 @@ class MpiService:
             process.control = connection
             process.write_client("is_parked", self._is_parking)
             self._events.watch(connection.fileno(), functools.partial(self._serve, rank, process))
-            socket.send_fds(
-                connection, [process.arena.encode_attachment()], [process.arena.descriptor]
-            )
+            arena = process.arena
+            send_descriptors(connection, arena.encode_attachment(), [arena.descriptor])
         except ProgramError as error:
             rank.fail(str(error))
         except (ProcessLookupError, ConnectionError):

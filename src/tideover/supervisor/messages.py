@@ -182,10 +182,15 @@ class EndRanks(Message, frozen=True):
 
 
 class AddConnection(Message, frozen=True):
-    """Descriptor: an authenticated TCP socket."""
+    """Descriptor: an authenticated TCP socket, unless the newest holder has it as `socket_id`."""
 
     rank: int
     peer_rank: int
+    socket_id: int | None = None
+
+
+class AddSocketHolder(Message, frozen=True):
+    """Descriptor: the channel to a new holder of sockets."""
 
 
 class DropConnections(Message, frozen=True):
@@ -353,6 +358,7 @@ ToSupervisor = (
     | EndRanks
     | ConfirmBlocked
     | AddConnection
+    | AddSocketHolder
     | DropConnections
 )
 Reply = Restored | PiecesMeasured | PiecesWritten

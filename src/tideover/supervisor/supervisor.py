@@ -157,6 +157,10 @@ class Supervisor:
     def _handle_message(self) -> None:
         message, descriptors = self._receive()
         match message:
+            case messages.AddSocketHolder():
+                self._mpi.add_holder(descriptors[0])
+            case messages.AddConnection(socket_id=int(socket_id)):
+                self._mpi.add_held_connection(message.rank, message.peer_rank, socket_id)
             case messages.AddConnection():
                 self._mpi.add_connection(message.rank, message.peer_rank, descriptors[0])
             case messages.DropConnections():

@@ -8,9 +8,14 @@ class Attach(msgspec.Struct, frozen=True):
 
 
 class AddConnection(msgspec.Struct, frozen=True):
-    """Descriptor: an authenticated TCP socket."""
+    """Descriptor: an authenticated TCP socket, unless the newest holder has it as `socket_id`."""
 
     peer_rank: int
+    socket_id: int | None = None
+
+
+class AddHolder(msgspec.Struct, frozen=True):
+    """Descriptor: the channel to a new holder of sockets, for the whole group."""
 
 
 class DropConnections(msgspec.Struct, frozen=True):
@@ -26,4 +31,4 @@ class LinkLost(msgspec.Struct, frozen=True):
     route_change_count: int
 
 
-ToRank = Attach | AddConnection | DropConnections
+ToRank = Attach | AddConnection | AddHolder | DropConnections

@@ -33,7 +33,10 @@ class SandboxRank:
         """A new generation makes the connections to all other groups stale."""
         match message:
             case link_messages.AddConnection():
-                self._send(messages.AddConnection(self.rank, message.peer_rank), descriptors)
+                addition = messages.AddConnection(self.rank, message.peer_rank, message.socket_id)
+                self._send(addition, descriptors)
+            case link_messages.AddHolder():
+                self._send(messages.AddSocketHolder(), descriptors)
             case link_messages.DropConnections() if self._is_first:
                 groups = tuple(group for group in message.groups if group != self._group)
                 self._change_count += 1

@@ -1,32 +1,34 @@
 """Opens the TCP connections of one instance's ranks, and closes those that a plan makes stale.
 
-The agent keeps a duplicate of each socket. So a rank that exits or crashes does not break its
+`LinkSockets` keeps a duplicate of each socket. So a rank that exits or crashes does not break its
 peers' connections, and only the loss of a node or of the network does.
 """
 
 import asyncio
 import contextlib
-import fcntl
 import itertools
 import socket
-import struct
-import termios
 from collections import Counter, defaultdict
 from collections.abc import Collection, Sequence
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
 import msgspec
 
 from tideover.agent.context import NodeContext
 from tideover.agent.sandboxes import link_messages as messages
+from tideover.agent.sandboxes.link_sockets import LinkSockets
 from tideover.connections.requests import RankPairsRequest, RankRequest
 from tideover.protocol import events
 from tideover.protocol.identifiers import Epoch
-from tideover.protocol.messages import LinkFailure, Plan, Route, Source, Traffic
+from tideover.protocol.messages import LinkFailure, NodeFault, Plan, Route, Source, Traffic
+from tideover.support.limits import count_spare_descriptors, describe_shortage
 from tideover.support.tasks import gather_all
 
-# tcpi_bytes_acked and tcpi_bytes_received in `struct tcp_info` of linux/tcp.h.
-_TCP_INFO = struct.Struct("120xQQ")
+# An instance may use this share of the spare descriptors for each of its sockets, their duplicates
+# in a queue, its early connections and those being opened. A node can have a second instance.
+DESCRIPTOR_SHARE = 1 / 8
+# With more handshakes at once, the last ones would time out while the agents serve the others.
+MAX_CONNECTING_COUNT = 1024
 _pairs_decoder = msgspec.msgpack.Decoder(list[tuple[int, int]])
 
 
@@ -36,13 +38,7 @@ class LinkedRank(Protocol):
     rank: int
 
     def send(self, message: messages.ToRank, descriptors: Sequence[int], /) -> None:
-        """Deliver an `Attach`, `AddConnection` or `DropConnections`."""
-
-
-class _Connection(NamedTuple):
-    socket: socket.socket
-    rank: int
-    is_initiator: bool
+        """Deliver an `Attach`, `AddConnection`, `AddHolder` or `DropConnections`."""
 
 
 class RankLinks:
@@ -61,11 +57,23 @@ class RankLinks:
         self._instance_id = instance_id
         self._ranks = ranks
         self._group_size = context.settings.parameters.group_size
-        self._sockets: dict[int, list[_Connection]] = defaultdict(list)
+        spare_count = count_spare_descriptors(self._group_size, len(plan.routes))
+        self._capacity = int(DESCRIPTOR_SHARE * spare_count)
+        self._sockets = LinkSockets(
+            self._capacity,
+            context.network.partition,
+            lambda channel: ranks[0].send(messages.AddHolder(), [channel.fileno()]),
+        )
+        # One for each route, so that an unreachable node delays no connection to another.
+        slot_count = max(1, min(self._capacity, MAX_CONNECTING_COUNT) // len(plan.routes))
+        self._connection_slots: dict[Route, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(slot_count)
+        )
         self._connecting_counts: Counter[int] = Counter()  # By peer group.
         # The (rank, peer rank) pairs that have a connection, or will get one without a request.
         self._pairs: set[tuple[int, int]] = set()
         self._stale_pairs: set[tuple[int, int]] = set()
+        self._connected_pairs: set[tuple[int, int]] = set()
         self._route_change_count = 0
         self._early_task: asyncio.Task[None] | None = None
         self._is_attached = asyncio.Event()
@@ -81,10 +89,9 @@ class RankLinks:
         """Close all connections, and open no more."""
         self.generation = None
         self._is_attached.clear()
-        for connections in self._sockets.values():
-            for connection in connections:
-                connection.socket.close()
-        self._sockets.clear()
+        self._sockets.close_groups(self._sockets.groups)
+        self._connection_slots.clear()
+        self._connected_pairs.clear()
         self._pairs.clear()
         self._stale_pairs.clear()
 
@@ -97,11 +104,10 @@ class RankLinks:
         pairs = enumerate(zip(previous.routes, plan.routes, strict=True))
         if moved_groups := tuple(group for group, (old, new) in pairs if old != new):
             self._broadcast(messages.DropConnections(moved_groups), [])
-            for group in moved_groups:
-                for connection in self._sockets.pop(group, ()):
-                    connection.socket.close()
+            self._sockets.close_groups(moved_groups)
             stale = {pair for pair in self._pairs if pair[1] // self._group_size in moved_groups}
             self._pairs -= stale
+            self._connected_pairs -= stale
             self._stale_pairs |= stale
 
     def reconnect(self) -> None:
@@ -169,13 +175,15 @@ class RankLinks:
 
         `inactive_ranks` do not read their sockets.
         """
+        try:
+            counts = self._sockets.count_bytes(
+                inactive_ranks, self._context.network.timeout_seconds
+            )
+        except OSError:
+            return None
         traffic = []
-        for group in sorted({*self._sockets, *+self._connecting_counts}):
-            try:
-                rows = [_count_bytes(item, inactive_ranks) for item in self._sockets.get(group, ())]
-            except (OSError, struct.error):
-                return None
-            sent, received, unread, undeliverable = map(sum, zip((0,) * 4, *rows, strict=True))
+        for group in sorted({*counts, *+self._connecting_counts}):
+            sent, received, unread, undeliverable = counts.get(group, (0,) * 4)
             is_connecting = self._connecting_counts[group] > 0
             traffic.append(Traffic(group, sent, received, unread, undeliverable, is_connecting))
         return tuple(traffic)
@@ -187,11 +195,18 @@ class RankLinks:
 
         while is_current():
             try:
-                connection = await self._context.network.connect(
-                    route.node_id, route.address, request
-                )
-            except OSError:
-                if is_current():
+                async with self._connection_slots[route]:
+                    # Meanwhile the peer may have opened a connection, which serves both ranks.
+                    if (
+                        not is_current()
+                        or (rank.rank, request.target_rank) in self._connected_pairs
+                    ):
+                        return
+                    connection = await self._context.network.connect(
+                        route.node_id, route.address, request
+                    )
+            except OSError as error:
+                if is_current() and describe_shortage(error) is None:
                     self.report_failure(route)
                 await asyncio.sleep(self._context.settings.parameters.heartbeat_seconds)
                 continue
@@ -206,7 +221,7 @@ class RankLinks:
         with contextlib.suppress(OSError):
             network = self._context.network
             pairs = await network.call(source.node_id, source.address, request, _pairs_decoder)
-            await gather_all(itertools.starmap(self._connect_pair_early, pairs))
+            await gather_all(itertools.starmap(self._connect_pair_early, pairs[: self._capacity]))
 
     async def _connect_pair_early(self, rank: int, peer_rank: int) -> None:
         """After a failure, either rank asks for the connection as usual."""
@@ -214,7 +229,8 @@ class RankLinks:
             return
         generation = self.plan.header.generation
         request = RankRequest(generation, self._instance_id, rank, route.instance_id, peer_rank)
-        connection = await self._context.network.connect(route.node_id, route.address, request)
+        async with self._connection_slots[route]:
+            connection = await self._context.network.connect(route.node_id, route.address, request)
         with contextlib.ExitStack() as cleanup:
             cleanup.enter_context(connection)
             await self._is_attached.wait()
@@ -227,10 +243,21 @@ class RankLinks:
     def _hand_over(
         self, connection: socket.socket, rank: LinkedRank, peer_rank: int, *, is_initiator: bool
     ) -> None:
-        entry = _Connection(connection, rank.rank, is_initiator)
-        self._sockets[peer_rank // self._group_size].append(entry)
+        group = peer_rank // self._group_size
+        try:
+            socket_id = self._sockets.add_socket(
+                connection, group, rank.rank, is_initiator=is_initiator
+            )
+        except OSError as error:  # From a holder, so it is no failure of the link.
+            message = (
+                f"{self._context.settings.node_id} cannot work: {describe_shortage(error) or error}"
+            )
+            self._context.submit(events.NodeFaulted(NodeFault(message)))
+            return
         self._pairs.add((rank.rank, peer_rank))
-        rank.send(messages.AddConnection(peer_rank), [connection.fileno()])
+        self._connected_pairs.add((rank.rank, peer_rank))
+        descriptors = [connection.fileno()] if socket_id is None else []
+        rank.send(messages.AddConnection(peer_rank, socket_id), descriptors)
 
     def report_failure(self, route: Route) -> None:
         """Tell the coordinator that a connection to `route` has failed."""
@@ -255,17 +282,3 @@ def _has_ended(connection: socket.socket) -> bool:
         return not connection.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
     except OSError as error:
         return not isinstance(error, BlockingIOError)
-
-
-def _count_bytes(connection: _Connection, inactive_ranks: Collection[int]) -> tuple[int, ...]:
-    """Return how many bytes were written, have arrived, are unread, and will never be read."""
-    data = connection.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-    acknowledged_bytes, received_bytes = _TCP_INFO.unpack(data)
-    queued_bytes, unread_bytes = (
-        struct.unpack("i", fcntl.ioctl(connection.socket, request, bytes(4)))[0]
-        for request in (termios.TIOCOUTQ, termios.FIONREAD)
-    )
-    # Linux counts the SYN of the initiator as an acknowledged byte, and that of the acceptor not.
-    sent_bytes = acknowledged_bytes + queued_bytes - connection.is_initiator
-    undeliverable_bytes = unread_bytes if connection.rank in inactive_ranks else 0
-    return sent_bytes, received_bytes, unread_bytes, undeliverable_bytes

@@ -16,6 +16,7 @@ from tideover.mpi.hosting.arena import store_bytes
 from tideover.mpi.hosting.receive_logs import LogSender
 from tideover.mpi.hosting.saving import iterate_peers
 from tideover.native import heap
+from tideover.support.socket_holder import HeldSocket
 from tideover.transport.engine import rings
 from tideover.transport.engine.messaging import get_send_link
 from tideover.transport.engine.operations import get_peer
@@ -23,6 +24,8 @@ from tideover.transport.engine.state import HEADER_SIZE, Engine, Header, Link
 from tideover.transport.shared_memory import ChannelLayout
 
 _READ_SIZE = 1 << 20
+
+RankSocket = socket.socket | HeldSocket
 
 
 class Backlogs:
@@ -34,12 +37,19 @@ class Backlogs:
 
     def __init__(self) -> None:
         self.pending: defaultdict[int, bytearray] = defaultdict(bytearray)
-        self.sockets: dict[socket.socket, int] = {}
+        self.sockets: dict[RankSocket, int] = {}
         self._drained_counts: Counter[int] = Counter()
 
-    def drain_socket(self, connection: socket.socket, log: LogSender | None) -> bool:
+    def drain_socket(self, connection: RankSocket, log: LogSender | None) -> bool:
         """Read what has arrived, and add it to `log`. Return False if the connection has ended."""
-        peer_rank = self.sockets[connection]
+        if isinstance(connection, HeldSocket):
+            with connection.borrow_socket() as duplicate:
+                return self._read_socket(duplicate, self.sockets[connection], log)
+        return self._read_socket(connection, self.sockets[connection], log)
+
+    def _read_socket(
+        self, connection: socket.socket, peer_rank: int, log: LogSender | None
+    ) -> bool:
         try:
             while data := connection.recv(_READ_SIZE, socket.MSG_DONTWAIT):
                 self.pending[peer_rank] += data

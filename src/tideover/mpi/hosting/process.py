@@ -1,5 +1,6 @@
 """One process whose client has attached: its engine, its sockets and its words."""
 
+import contextlib
 import errno
 import os
 import resource
@@ -14,9 +15,15 @@ from tideover.mpi.hosting.arena import Arena
 from tideover.mpi.hosting.cache import Cache
 from tideover.mpi.hosting.stages import ProcessMemory
 from tideover.mpi.settings import MpiSettings
+from tideover.support.channel import send_descriptors
+from tideover.support.limits import get_descriptor_limit
 from tideover.support.memory_order import fence_weak_memory
+from tideover.support.socket_holder import HeldSocket
 
 MESSAGE = struct.Struct("<4q")
+# A rank reads no notice while it computes. Those of all ranks may take this share of the user's
+# limit of descriptors in flight, so that a checkpoint can still pass its own.
+_IN_FLIGHT_SHARE = 1 / 8
 
 
 class Process:
@@ -40,14 +47,16 @@ class Process:
         self.rank, self.communicates, self.control_plane = rank, communicates, control_plane
         self.pid, self.client_address, self.token = identity
         self.memory = ProcessMemory(self.pid)
-        self.arena = arena or Arena(settings, rank, communicates)
+        self.arena = arena or Arena(settings, rank, communicates, self.pid)
         self.arena.select()
         self.plane = self.arena.plane
         self.cache = Cache(self.plane, control_plane, settings)
         self.control: socket.socket | None = None
         self._program_soft_limit = -1
         self._notice_socket: socket.socket | None = None
-        self._notices: deque[tuple[bytes, int | None]] = deque()
+        self._notices: deque[tuple[bytes, int | HeldSocket | None]] = deque()
+        in_flight_count = int(_IN_FLIGHT_SHARE * get_descriptor_limit())
+        self._max_unread_count = max(1, in_flight_count // settings.local_rank_count)
 
     def read_client(self) -> Client | None:
         """Return a copy of the client's variables, or None after an exit or an exec."""
@@ -91,10 +100,10 @@ class Process:
         assert self.control is not None
         with other_end:
             reply = MESSAGE.pack(self._program_soft_limit, 0, 0, 0)
-            socket.send_fds(self.control, [reply], [other_end.fileno()])
+            send_descriptors(self.control, reply, [other_end.fileno()])
 
     def queue_notice(
-        self, kind: int, first: int, second: int = 0, descriptor: int | None = None
+        self, kind: int, first: int, second: int = 0, descriptor: int | HeldSocket | None = None
     ) -> None:
         """Take ownership of a connection's `descriptor`. The caller ends with `flush_notices`."""
         self._notices.append((MESSAGE.pack(kind, first, second, 0), descriptor))
@@ -104,9 +113,14 @@ class Process:
         """Return False if the socket, or the user's limit of descriptors in flight, is full."""
         while self._notices and self._notice_socket is not None:
             message, descriptor = self._notices[0]
-            descriptors = [] if descriptor is None else [descriptor]
+            if descriptor is not None and self._has_many_unread_notices():
+                return False
             try:
-                socket.send_fds(self._notice_socket, [message], descriptors)
+                with contextlib.ExitStack() as stack:
+                    if isinstance(descriptor, HeldSocket):
+                        descriptor = stack.enter_context(descriptor.borrow_socket()).fileno()
+                    descriptors = [] if descriptor is None else [descriptor]
+                    socket.send_fds(self._notice_socket, [message], descriptors)
             except ConnectionError:
                 pass  # The process has ended.
             except OSError as error:
@@ -116,9 +130,16 @@ class Process:
             self._discard_notice()
         return True
 
+    def _has_many_unread_notices(self) -> bool:
+        sent_count = self.plane.notice_count - len(self._notices)
+        unread_count = sent_count - self.plane.handled_notice_count
+        return unread_count >= self._max_unread_count and self.read_client() is not None
+
     def _discard_notice(self) -> None:
         message, descriptor = self._notices.popleft()
-        if descriptor is not None and MESSAGE.unpack(message)[0] >= CONNECTION_NOTICE:
+        if isinstance(descriptor, HeldSocket):
+            descriptor.close()
+        elif descriptor is not None and MESSAGE.unpack(message)[0] >= CONNECTION_NOTICE:
             os.close(descriptor)
 
     def close(self) -> None:

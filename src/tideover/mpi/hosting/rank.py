@@ -4,21 +4,27 @@ import mmap
 import os
 import resource
 import secrets
-import socket
 from collections.abc import Callable, Collection
 
 from tideover.errors import ProgramError
 from tideover.mpi import calls
 from tideover.mpi.data_plane import client, constants
 from tideover.mpi.hosting import messages
-from tideover.mpi.hosting.arena import CHANNELS_ADDRESS, MAILBOXES_ADDRESS, WORDS_ADDRESS, Arena
-from tideover.mpi.hosting.backlogs import Backlogs, has_only_flow_messages
+from tideover.mpi.hosting.arena import (
+    CHANNELS_ADDRESS,
+    MAILBOXES_ADDRESS,
+    WORDS_ADDRESS,
+    Arena,
+    compute_arena_size,
+)
+from tideover.mpi.hosting.backlogs import Backlogs, RankSocket, has_only_flow_messages
 from tideover.mpi.hosting.payloads import PayloadReader, PayloadWriter
 from tideover.mpi.hosting.process import Process
 from tideover.mpi.hosting.saved_format import SavedProcess, SavedRank
 from tideover.mpi.hosting.saving import restore_engine, save_engine
 from tideover.mpi.hosting.stages import ProcessMemory, Stage
 from tideover.mpi.settings import MpiHost, MpiSettings
+from tideover.support.socket_holder import HeldSocket
 from tideover.transport.diagnosis import find_mismatch
 from tideover.transport.engine.state import Engine
 from tideover.transport.shared_memory import GroupChannels
@@ -83,6 +89,9 @@ class Rank:
     def _add_process(self, identity: tuple[int, int, int], is_owner: bool) -> Process:
         settings, channels = self._settings, self._channels
         arena = self._unused_arena if is_owner else None
+        if arena is not None and arena.size != compute_arena_size(settings, identity[0]):
+            arena.close()  # The program has set its own `ulimit -v`.
+            arena = self._unused_arena = None
         control_plane = self.control_plane if is_owner else self._copy_control_plane()
         process = Process(settings, self.rank, control_plane, identity, is_owner, arena)
         self.processes.append(process)
@@ -114,17 +123,33 @@ class Rank:
         """That of the owner, once it has initialised MPI. It outlives its process."""
         return self.owner.plane.engine if self.owner and self.is_initialized else None
 
-    def add_connection(self, peer_rank: int, descriptor: int) -> socket.socket:
-        """Take ownership of `descriptor`, and return its socket."""
-        connection = socket.socket(fileno=descriptor)
+    def add_connection(self, peer_rank: int, connection: RankSocket) -> None:
+        """Take ownership of `connection`."""
         self.backlogs.sockets[connection] = peer_rank
         self._announce_connection(connection, peer_rank)
-        return connection
 
-    def _announce_connection(self, connection: socket.socket, peer_rank: int) -> None:
+    def _announce_connection(self, connection: RankSocket, peer_rank: int) -> None:
         if self.owner is not None and self.is_initialized:
-            descriptor = os.dup(connection.fileno())
+            self._check_connection_count(self.owner.pid)
+            descriptor = (
+                connection.dup()
+                if isinstance(connection, HeldSocket)
+                else os.dup(connection.fileno())
+            )
             self.owner.queue_notice(constants.CONNECTION_NOTICE, peer_rank, 0, descriptor)
+
+    def _check_connection_count(self, pid: int) -> None:
+        """As under any MPI library on TCP, the rank itself has a descriptor for each peer."""
+        try:
+            limit = resource.prlimit(pid, resource.RLIMIT_NOFILE)[1]
+        except ProcessLookupError:
+            return
+        socket_count = len(self.backlogs.sockets)
+        if _BASE_DESCRIPTOR_COUNT + self._settings.local_rank_count + socket_count > limit + 1:
+            raise ProgramError(
+                f"rank {self.rank} has {socket_count} connections to the ranks of other nodes, "
+                f"which do not fit its hard limit of open files (`ulimit -Hn`) of {limit}"
+            )
 
     def drop_connections(self, groups: Collection[int]) -> None:
         """The rank is parked, and its sockets to `groups` are drained."""
