@@ -2,7 +2,7 @@
 
 import itertools
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 
@@ -51,9 +51,14 @@ def test_corrupt_chunk_of_the_source_is_never_imported(job, has_other_copy):
     job.write_program(step=step, step_count=5)
     launcher = job.start_model(*LAYOUT, "--job", "source")
 
+    def get_size(path):
+        with suppress(FileNotFoundError):  # The job deletes earlier tables.
+            return path.stat().st_size
+        return 0
+
     def list_chunks():
-        paths = job.store_path.glob("source/chunks/[!.]*")
-        return [path for path in paths if path.stat().st_size >= 1 << 19]
+        paths = job.store_path.glob("source/chunks/**/*")
+        return [path for path in paths if get_size(path) >= 1 << 19]
 
     job.wait_until(lambda: len(list_chunks()) >= 3, "the file's upload")
     job.gates.release()

@@ -15,6 +15,8 @@ from tests.harness.model import WAIT_FOR_GATE
 from tests.stencil.oracle import compute_expected_result
 from tideover import load_checkpoint
 from tideover.errors import ConfigurationError
+from tideover.filesystem.content.chunk_ids import create_origin
+from tideover.filesystem.content.chunks import compute_digest, get_chunk_key
 from tideover.store.commit_log import CommitLog
 from tideover.store.location import open_store
 
@@ -422,7 +424,8 @@ def test_model_without_job_run_reads_its_own_restart_files(job):
 
 def test_clean_frees_overwritten_bytes_and_keeps_those_of_the_final_state(job):
     step = """
-    open(f"restart-{comm.rank}", "wb").write(np.random.default_rng(step).bytes(600_000))
+    size = 600_000 if comm.rank == 1 else 1000
+    open(f"restart-{comm.rank}", "wb").write(np.random.default_rng(step).bytes(size))
     if step == 1 and comm.rank == 0:
         with open("input.bin", "r+b") as file:
             file.write(file.read(10))
@@ -432,6 +435,10 @@ def test_clean_frees_overwritten_bytes_and_keeps_those_of_the_final_state(job):
     (job.directory / "input.bin").write_bytes(np.random.default_rng(1000).bytes(50_000))
     arguments = [*OPTIONS, "--checkpoint-interval=100ms", "model.py", 0.05]
     run_job(job, JOB_NAME, *arguments)
+    # How much the running job has left depends on the time of its last collection.
+    origin = create_origin(CommitLog(job.store).read_job().job_id, (1, 0, 1))
+    for data in (np.random.default_rng(seed).bytes(600_000) for seed in range(5)):
+        job.store.put(get_chunk_key(compute_digest(data) + origin), data)
 
     def count_chunk_bytes():
         return sum(map(len, read_files(job.store_path / JOB_NAME / "chunks").values()))

@@ -1,6 +1,6 @@
 """`export` reads what `checkpoint` has confirmed, also if the program has no steps (OPS-108)."""
 
-from tideover.filesystem.content.chunks import compute_digest, get_chunk_key
+from tests.harness.chunks import get_only_chunk_key
 
 PROGRAM = """
 import sys, time
@@ -26,13 +26,13 @@ def test_export_has_the_attributes_and_the_bytes_of_a_damaged_chunk(job):
     """OPS-405, KB-5."""
     attributes = 'import os; os.chmod("result.txt", 0o750); os.utime("result.txt", (1, 1))\nprint'
     (job.directory / "model.py").write_text(PROGRAM.replace("print", attributes))
-    launcher, key = job.start("-n", 1, "model.py"), get_chunk_key(compute_digest(b"so far"))
+    launcher = job.start("-n", 1, "model.py")
     job.wait_until(lambda: "written" in launcher.stderr, "the program's file")
     job.run_command("checkpoint")
     job.wait_until(lambda: job.store.get("output/result.txt"), "the file's publication")
     job.run_command("stop")
     launcher.wait()
-    job.store.put(key, b"damage")
+    job.store.put(get_only_chunk_key(job.store, b"so far"), b"damage")
 
     job.run_command("export", "--output", job.root / "export")
 

@@ -5,12 +5,11 @@ import re
 
 import pytest
 
+from tests.harness.chunks import get_only_chunk_key, has_chunk, list_chunk_keys
 from tests.harness.model import WAIT_FOR_GATE
 from tests.harness.operations import list_store_steps, require_success
-from tideover.filesystem.content.chunks import compute_digest, get_chunk_key
 
 FIELD = random.Random(0).randbytes(1 << 19)
-KEY = get_chunk_key(compute_digest(FIELD))
 WRITE_FIELD = """
 if step == 5 and comm.rank == 1:
     import random
@@ -30,7 +29,8 @@ def wait_for_publication(job):
         require_success(job.try_command("checkpoint"), "the store has a checkpoint")
         keys = (key for key in job.store.list_keys("checkpoints") if key.endswith(".piece"))
         is_in_piece = any(FIELD in (job.store.get(key) or b"") for key in keys)
-        return job.store.get("output/field") == job.store.get(KEY) == FIELD and not is_in_piece
+        is_published = job.store.get("output/field") == FIELD
+        return is_published and has_chunk(job.store, FIELD) and not is_in_piece
 
     job.wait_until(is_only_published, "the upload and the publication of the field")
 
@@ -44,7 +44,7 @@ def stop_and_damage_chunk(job, end):
     wait_for_publication(job)
     job.run_command("stop")
     launcher.wait()
-    job.store.put(KEY, FIELD[::-1])
+    job.store.put(get_only_chunk_key(job.store, FIELD), FIELD[::-1])
     return expected
 
 
@@ -52,7 +52,7 @@ def test_chunk_is_repaired_from_the_published_file(job):
     expected = stop_and_damage_chunk(job, COPY_FIELD)
     job.assert_output(launcher := job.start_model(*OPTIONS), expected)
     assert "revoking" not in launcher.stderr
-    assert job.store.get(KEY) == FIELD
+    assert has_chunk(job.store, FIELD)
 
 
 @pytest.mark.parametrize("reader", ["program", "running_publication", "final_publication"])
@@ -65,7 +65,7 @@ def test_lost_chunk_is_computed_again(job, reader):
         job.wait_until(lambda: job.store.get("output/field") == FIELD, "the field's publication")
     job.assert_output(launcher, expected)
     assert "no other copy is left" in launcher.stderr
-    assert job.store.get(KEY) == FIELD
+    assert has_chunk(job.store, FIELD)
     job.check_history()  # OPS-403: it took the revocations for violations.
 
 
@@ -83,13 +83,13 @@ def test_job_with_an_imported_start_resumes_once_its_lost_chunk_is_restored(job,
     wait_for_publication(job)
     job.run_command("stop")
     launcher.wait()
-    for key in ("output/field", KEY):
+    for key in ("output/field", chunk_key := get_only_chunk_key(job.store, FIELD)):
         job.store.put(key, FIELD[::-1])
     job.gates.release()
     launcher = job.start_model(*options)
     assert launcher.wait() == 1
-    assert f"{KEY} is " in launcher.stderr
-    job.store.put(KEY, FIELD)
+    assert f"{chunk_key} is " in launcher.stderr
+    job.store.put(chunk_key, FIELD)
     require_success(job.start_model(*options), "the job resumes")
     assert job.store.get("output/field") == FIELD
 
@@ -101,7 +101,7 @@ def test_final_publication_repairs_a_chunk_from_the_cache(job):
     expected, launcher = job.run_reference(), job.start_model(*OPTIONS)
     job.wait_for_step(30)
     wait_for_publication(job)
-    for key in ("output/field", KEY):
+    for key in ("output/field", get_only_chunk_key(job.store, FIELD)):
         job.store.put(key, FIELD[::-1])
     job.assert_output(launcher, expected)
     assert "revoking" not in launcher.stderr
@@ -121,11 +121,15 @@ if comm.rank == 1 and not field_path.exists() and gate.is_open(0):
     job.run_command("checkpoint")
     kept_step = min(list_store_steps(job))
     job.gates.open_count = 1
-    job.wait_until(lambda: job.run_command("checkpoint") and job.store.get(KEY), "the field")
+    job.wait_until(
+        lambda: job.run_command("checkpoint") and has_chunk(job.store, FIELD), "the field"
+    )
     for command in ("checkpoint", "checkpoint", "stop"):
         job.run_command(command)
     launcher.wait()
-    for key in (*job.store.list_keys("checkpoints"), "output/field", KEY):
+    chunk_keys = list_chunk_keys(job.store, FIELD)
+    assert chunk_keys
+    for key in (*job.store.list_keys("checkpoints"), "output/field", *chunk_keys):
         if FIELD in (data := job.store.get(key) or b""):
             job.store.put(key, data.replace(FIELD, FIELD[::-1]))
     job.assert_output(launcher := job.start_model(*options), expected)

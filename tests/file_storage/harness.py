@@ -28,6 +28,7 @@ from tideover.filesystem.tables import TableSet
 from tideover.protocol.messages import Plan, PlanHeader
 from tideover.protocol.parameters import Parameters
 from tideover.protocol.records import FORMAT_VERSION, Commit, JobDescription, Record
+from tideover.store.checkpoints import compute_bundle_digest
 from tideover.store.commit_log import CommitLog
 from tideover.store.contents import get_item_size
 from tideover.store.throttle import TokenBucket
@@ -240,7 +241,9 @@ class Job:
             step=0,
             level="memory",
             is_final=is_final,
-            digests=(),
+            digests=tuple(
+                compute_bundle_digest(item.key, item.entries.result()) for item in bundles
+            ),
             holders=(),
             largest_group_bytes=0,
         )
@@ -254,6 +257,8 @@ class Job:
         await asyncio.gather(
             *(self.publications.publish(item, is_final, (1, 0)) for item in pinned)
         )
+        if self.publications.collection.task:
+            await self.publications.collection.task
 
     def read_files(self, prefix="output"):
         keys = self.store.list_keys(prefix)

@@ -10,10 +10,10 @@ import random
 import pytest
 
 from tests.file_storage.harness import MIB, on_all_stores, wait_until
+from tests.harness.chunks import get_only_chunk_key
 from tideover.errors import CorruptDataError
 from tideover.filesystem.content import chunk_pool
 from tideover.filesystem.content import store as content_store
-from tideover.filesystem.content.chunks import compute_digest, get_chunk_key
 
 
 def create_data(size, seed=0):
@@ -214,9 +214,10 @@ async def test_small_new_files_share_chunks(job):
 
 @pytest.mark.parametrize(("stored", "word"), [(None, "missing from"), (b"other", "corrupt in")])
 async def test_damaged_chunk_in_the_store_stops_the_job_by_name(job, stored, word):
-    group, key = await job.start(), get_chunk_key(compute_digest(b"bytes"))
+    group = await job.start()
     await group.contents.write(1, 0, b"bytes")
     await wait_for_uploads(job)
+    key = get_only_chunk_key(job.store, b"bytes")
     job.store.put(key, stored) if stored else job.store.delete(key)
     job.context.cache.bundles.clear()  # The earlier piece has a copy.
     group = await job.restore(await job.take_checkpoint())
@@ -232,7 +233,8 @@ async def test_disk_that_loses_a_chunk_never_gives_a_short_read(job, is_stored):
         await wait_for_uploads(job)
     else:
         group.contents.save()
-    os.ftruncate(group.link._pool._disk.find(compute_digest(b"bytes")).file.descriptor, 0)
+    (location,) = group.link._pool._disk._locations.values()
+    os.ftruncate(location.file.descriptor, 0)
     if is_stored:
         assert await group.contents.read(1, 0, 5) == b"bytes"
     else:

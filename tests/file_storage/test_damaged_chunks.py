@@ -8,16 +8,14 @@ from msgspec.structs import replace
 
 from tests.file_storage.harness import JOB_ID, MIB, on_all_stores, wait_until
 from tests.file_storage.test_contents import create_data, wait_for_uploads
+from tests.harness.chunks import get_only_chunk_key, has_chunk
 from tideover.errors import CorruptDataError, StoreError
-from tideover.filesystem.content.chunks import compute_digest, get_chunk_key
 from tideover.filesystem.content.disk_cache import SECTOR_BYTES
 from tideover.protocol import events
 from tideover.protocol.records import Commit
 from tideover.store.checkpoints import CheckpointStore, compute_bundle_digest
 
 DATA = create_data(MIB - 100)
-DIGEST = compute_digest(DATA)
-KEY = get_chunk_key(DIGEST)
 
 
 async def commit_to_store(job):
@@ -55,7 +53,7 @@ async def test_damaged_byte_on_the_disk_is_never_read(job, is_stored, offset):
         await wait_for_uploads(job)
     else:
         group.contents.save()
-    location = group.link._pool._disk.find(DIGEST)
+    (location,) = group.link._pool._disk._locations.values()
     os.pwrite(location.file.descriptor, bytes([DATA[offset] ^ 1]), location.offset + offset)
     if is_stored:
         assert await group.contents.read(1, offset, 1) == DATA[offset : offset + 1]
@@ -71,10 +69,10 @@ async def test_publication_repairs_a_chunk_from_the_cache(job):
     await group.create_file("field", DATA)
     await wait_for_uploads(job)
     job.context.cache.bundles.clear()
-    job.store.put(KEY, DATA[::-1])
+    job.store.put(key := get_only_chunk_key(job.store, DATA), DATA[::-1])
     await job.commit(is_final=True)
     assert job.read_files() == {"field": DATA}
-    assert job.store.get(KEY) == DATA
+    assert job.store.get(key) == DATA
 
 
 @pytest.mark.parametrize("source", ["cached_piece", "stored_piece"])
@@ -83,14 +81,14 @@ async def test_read_repairs_a_chunk_from_a_piece(job, source):
     inode = await group.create_file("field", DATA)
     await (commit_to_store(job) if source == "stored_piece" else job.take_checkpoint())
     await wait_for_uploads(job)
-    job.store.delete(KEY)
+    job.store.delete(key := get_only_chunk_key(job.store, DATA))
     bundles = await job.take_checkpoint()
     if source == "stored_piece":
         group = await restore_without_other_bundles(job, bundles)
     else:
         group = await job.restore(bundles)
     assert await group.contents.read(inode, 0, len(DATA)) == DATA
-    assert job.store.get(KEY) == DATA
+    assert job.store.get(key) == DATA
 
 
 @on_all_stores
@@ -100,13 +98,13 @@ async def test_lost_chunk_costs_only_the_commits_that_need_it(job):
     inode = await group.create_file("field", DATA)
     await wait_for_uploads(job)
     group = await restore_without_other_bundles(job, bundles := await commit_to_store(job))
-    job.store.put(KEY, DATA[::-1])
+    job.store.put(get_only_chunk_key(job.store, DATA), DATA[::-1])
     assert "no other copy is left" in await job.expect_failure(group.contents.read(inode, 0, 1))
     assert events.CommitsUnusable((bundles[0].key[0],)) in job.events
     group = await job.restore([None])
     await group.create_file("field", DATA)
     await wait_for_uploads(job)
-    assert job.store.get(KEY) == DATA
+    assert has_chunk(job.store, DATA)
 
 
 class WrongReplyStore:
@@ -116,7 +114,7 @@ class WrongReplyStore:
     """
 
     def __init__(self, store, reply, reply_count, ends_with_outage):
-        self._store, self._reply = store, reply
+        self._store, self._reply, self.key = store, reply, get_only_chunk_key(store, DATA)
         self._ends_with_outage, self.reply_count = ends_with_outage, reply_count
 
     def __getattr__(self, name):
@@ -132,10 +130,10 @@ class WrongReplyStore:
         return None if self._is_wrong(key) and self._reply is None else self._store.get_size(key)
 
     def _is_wrong(self, key):
-        if self._ends_with_outage and not self.reply_count and key == KEY:
+        if self._ends_with_outage and not self.reply_count and key == self.key:
             self._ends_with_outage = False
             raise StoreError("the store is unreachable")
-        return self.reply_count > 0 and key == KEY
+        return self.reply_count > 0 and key == self.key
 
 
 @on_all_stores
@@ -155,7 +153,7 @@ async def test_wrong_replies_for_a_valid_chunk_revoke_nothing(
     read = asyncio.create_task(group.contents.read(inode, 0, len(DATA)))
     await wait_until(lambda: read.done() or job.failures)
     assert not [event for event in job.events if isinstance(event, events.CommitsUnusable)]
-    assert await read == job.store.get(KEY) == DATA
+    assert await read == job.store.get(job.context.store.key) == DATA
 
 
 @pytest.mark.parametrize("is_final", [False, True])
@@ -165,12 +163,12 @@ async def test_publication_from_before_a_fallback_revokes_no_later_commit(job, i
     await group.create_file("field", DATA)
     await wait_for_uploads(job)
     await restore_without_other_bundles(job, await commit_to_store(job))
-    job.store.delete(KEY)
+    job.store.delete(chunk_key := get_only_chunk_key(job.store, DATA))
     get = job.store.get
 
     def fall_back_and_get(key):
         """Another node finds the loss first, and the job commits without the chunk."""
-        if key == KEY and not (tail := job.log.read_tail()).revoked:
+        if key == chunk_key and not (tail := job.log.read_tail()).revoked:
             commit = replace(tail.newest_commit, checkpoint_id="1-0-99", level="memory")
             while tail.commits:
                 tail = job.log.append(tail.with_revocation())

@@ -63,7 +63,7 @@ def test_output_of_ten_disks_moves_with_no_piece(model_job):
     assert commit.largest_group_bytes < frame_count * 1_000_000
     model_job.finish()
     model_job.assert_equal_to_mpiexec(sys.executable, "model.py", str(frame_count))
-    chunk_bytes = sum(path.stat().st_size for path in (job.output_path.parent / "chunks").iterdir())
+    chunk_bytes = sum(job.store.list_sizes("chunks").values())
     assert chunk_bytes < 1.05 * sum(map(len, read_files(job.output_path).values()))
 
 

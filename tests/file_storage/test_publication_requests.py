@@ -10,7 +10,7 @@ import pytest
 
 from tests.file_storage.harness import JOB_ID, MIB, TIMEOUT_SECONDS, on_all_stores
 from tideover.agent.files import publications
-from tideover.filesystem.content.chunks import compute_digest, get_chunk_key
+from tideover.filesystem.content.chunks import compute_digest
 from tideover.filesystem.publication import file_writer, final_plan, progress
 from tideover.store.directory import DirectoryStore
 from tideover.store.file_server import client
@@ -58,11 +58,11 @@ async def test_many_chunks_of_a_file_are_read_at_once(job):
     """EXT-8: with S3's latency of 100 ms, each read of 1 MiB in flight adds 10 MB/s."""
     group = await job.start()
     await group.create_file("restart", LARGE_DATA)
-    keys = {get_chunk_key(compute_digest(LARGE_DATA[i * MIB :][:MIB])) for i in range(40)}
-    barrier, get = threading.Barrier(len(keys), timeout=TIMEOUT_SECONDS), job.store.get
+    names = {compute_digest(LARGE_DATA[i * MIB :][:MIB]).hex() for i in range(40)}
+    barrier, get = threading.Barrier(len(names), timeout=TIMEOUT_SECONDS), job.store.get
 
     def get_together(key):
-        if key in keys:
+        if key.rpartition("/")[2] in names:
             barrier.wait()
         return get(key)
 

@@ -1,6 +1,4 @@
-"""Open bugs: the store and the file tables grow with all that a job has ever written."""
-
-import random
+"""Open bugs: holes are filled, and the file tables grow with a job's output."""
 
 import pytest
 
@@ -11,22 +9,6 @@ from tideover.filesystem.publication.output_tree import FileContents
 from tideover.filesystem.tables import TableSet
 
 HOLE_BYTES = 32 * MIB
-
-
-@pytest.mark.xfail(strict=True, reason="KB-54, READ-6: the store keeps every byte ever written")
-def test_store_does_not_keep_every_version_of_a_rewritten_file(tmp_path):
-    file_bytes, version_count = MIB // 4, 24
-
-    async def rewrite_file(job):
-        group = await job.start()
-        inode = group.add_file("restart", file_bytes)
-        for seed in range(version_count):
-            await group.contents.write(inode, 0, random.Random(seed).randbytes(file_bytes))
-            await job.commit()
-        return sum(map(job.store.get_size, job.store.list_keys("chunks")))
-
-    stored_bytes = run_storage_job(tmp_path, rewrite_file)
-    assert stored_bytes < file_bytes * version_count // 2
 
 
 @pytest.mark.xfail(strict=True, reason="FIELD-14: the run directory reports no holes")

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 from tideover.archive.files import CheckpointFiles
 from tideover.archive.initial_commit import upload_bytes
 from tideover.errors import ConfigurationError, ProgramError
+from tideover.filesystem.content.chunk_ids import get_digest
 from tideover.filesystem.content.chunks import compute_digest, get_chunk_key, upload_chunk
 from tideover.filesystem.content.extents import BLOCK_BYTES
 from tideover.filesystem.initial_tables import ChunkRange
@@ -35,16 +36,16 @@ class FileCopier:
                 ranges += upload_bytes(self._store, self._read_input(file, part), self._consume)
             else:
                 self._digests.add(part.digest)
-                ranges.append(ChunkRange(part.size, part.digest, part.offset))
+                ranges.append(ChunkRange(part.size, get_digest(part.digest), part.offset))
         return tuple(ranges)
 
     def copy_chunks(self) -> None:
-        """Copy the source's chunks that the ranges refer to."""
+        """Copy the source's chunks that the ranges refer to, without their origins."""
 
-        def copy_chunk(digest: bytes) -> None:
+        def copy_chunk(chunk_id: bytes) -> None:
             self._consume(0)
-            if self._store.get_size(key := get_chunk_key(digest)) is None:
-                upload_chunk(self._store, digest, self._files.read_chunk(digest), self._consume)
+            if self._store.get_size(key := get_chunk_key(digest := get_digest(chunk_id))) is None:
+                upload_chunk(self._store, digest, self._files.read_chunk(chunk_id), self._consume)
             else:
                 self._store.sync_keys([key])
 

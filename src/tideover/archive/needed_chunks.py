@@ -7,7 +7,7 @@ import msgspec
 from tideover.archive.files import CheckpointFiles
 from tideover.archive.reader import StoredJob
 from tideover.errors import ConfigurationError, CorruptDataError
-from tideover.filesystem.content.chunks import download_chunk
+from tideover.filesystem.content.chunks import download_chunk, get_chunk_key
 from tideover.filesystem.content.extents import open_block_table
 from tideover.filesystem.content.piece import GroupManifest
 from tideover.filesystem.content.stored_records import get_record_prefix, read_record
@@ -19,6 +19,8 @@ from tideover.store.base import Store
 
 def find_needed_chunks(job: StoredJob, checkpoint_ids: Collection[str], output_id: str) -> set[str]:
     """Return the chunks of the checkpoints, of the output commit `output_id`, and of the inputs.
+
+    Each is named by its key below `chunks/`.
 
     Raises:
         ConfigurationError: A checkpoint is deleted or has an earlier format.
@@ -36,7 +38,8 @@ def find_needed_chunks(job: StoredJob, checkpoint_ids: Collection[str], output_i
             )
         files = CheckpointFiles(checkpoint)
         digests |= _list_table_chunks(files.manifests, files.read_chunk)
-    return {digest.hex() for digest in digests | _list_input_chunks(store, f"{prefix}/inputs")}
+    digests |= _list_input_chunks(store, f"{prefix}/inputs")
+    return {get_chunk_key(digest).removeprefix("chunks/") for digest in digests}
 
 
 def _list_table_chunks(

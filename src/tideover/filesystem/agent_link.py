@@ -14,8 +14,10 @@ import msgspec
 
 from tideover.errors import CorruptDataError, ProgramError
 from tideover.filesystem import agent_messages as messages
+from tideover.filesystem.content.chunk_ids import create_origin, get_digest
 from tideover.filesystem.content.chunk_pool import ChunkPool
-from tideover.filesystem.content.piece import NEW_INPUT_SCOPE, Snapshot, read_piece
+from tideover.filesystem.content.chunks import compute_digest
+from tideover.filesystem.content.piece import NEW_INPUT_SCOPE, GroupManifest, Snapshot, read_piece
 from tideover.filesystem.content.store import ContentStore
 from tideover.filesystem.event_loop import ServerLoop, create_independent_context
 from tideover.filesystem.inputs.view import HostView
@@ -71,13 +73,14 @@ class AgentLink:
     """Owns `agent_descriptor`. `contents` and `host` are usable from `load_metadata` on."""
 
     def __init__(self, settings: FileServerSettings, agent_descriptor: int, server: Server) -> None:
-        self._server = server
+        self._server, self._job_id = server, settings.job_id
         self._connection = socket.socket(fileno=agent_descriptor)
         self._channel: AsyncChannel[messages.ToServer] | None = None
         self._commands: asyncio.Queue[messages.ToServer] = asyncio.Queue()
         self._call_ids = itertools.count()
         self._calls: dict[int, asyncio.Future[bytes]] = {}
         self._snapshot: Snapshot | None = None
+        self._segment_ids: dict[bytes, bytes] = {}  # Those of the last piece, by their digest.
         free_bytes = shutil.disk_usage(settings.work_directory).free
         disk_bytes = min(int(free_bytes * settings.disk_share), MAX_DISK_BYTES)
         half_bytes = settings.max_unstored_bytes // 2  # For dirty blocks, and for pending chunks.
@@ -154,6 +157,8 @@ class AgentLink:
             match message := await self._commands.get():
                 case messages.Load():
                     await self._load(message)
+                case messages.RaiseEpoch():
+                    self._pool.origin = create_origin(self._job_id, message.epoch)
                 case messages.Attach():
                     self._server.attach(message.generation)
                 case messages.SetHold():
@@ -205,7 +210,7 @@ class AgentLink:
                 self._server.load_metadata(None)
             else:
                 piece = read_piece(self._map_buffer(message.byte_count), message.label)
-                manifest = piece.manifest
+                self._keep_segment_ids(manifest := piece.manifest)
                 if (scope := manifest.input_scope) == NEW_INPUT_SCOPE:
                     scope = int(await self._call_agent(messages.StartInputs()))
                 self.host.load(scope, piece.input_records)
@@ -226,11 +231,21 @@ class AgentLink:
         except ProgramError as error:
             self._send(messages.SnapshotRefused(_escape_surrogates(str(error))))
             return
-        contents = self.contents.save()
+        contents, chunks = self.contents.save(), self._pool.take_snapshot()
         self._snapshot = Snapshot(
-            metadata, contents, self._pool.take_snapshot(), self.host.scope, self.host.save()
+            metadata, contents, chunks, self.host.scope, self.host.save(), self._get_segment_id
         )
+        self._keep_segment_ids(self._snapshot.manifest)
         self._send(messages.SnapshotTaken(self._snapshot.byte_bound))
+
+    def _get_segment_id(self, segment: bytes) -> bytes:
+        digest = compute_digest(segment)
+        return self._segment_ids.get(digest) or digest + self._pool.origin
+
+    def _keep_segment_ids(self, manifest: GroupManifest) -> None:
+        """An unchanged segment keeps its id, so that it is uploaded once."""
+        segment_ids = (*manifest.metadata, *manifest.contents)
+        self._segment_ids = {get_digest(item): item for item in segment_ids}
 
     async def _write_piece(self, message: messages.WritePiece) -> None:
         snapshot, self._snapshot = self._snapshot, None

@@ -20,6 +20,12 @@ class Load(Message, frozen=True):
     byte_count: int = 0
 
 
+class RaiseEpoch(Message, frozen=True):
+    """Give the origin of `epoch` to new chunks."""
+
+    epoch: Epoch
+
+
 class Attach(Message, frozen=True):
     generation: Epoch
 
@@ -303,6 +309,7 @@ class Call(Message, frozen=True):
 
 ToServer = (
     Load
+    | RaiseEpoch
     | Attach
     | Detach
     | SetHold

@@ -13,8 +13,11 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from tideover.agent.cache.bundles import Bundle
 from tideover.agent.context import NodeContext
+from tideover.agent.files.chunk_collection import ChunkCollection
 from tideover.agent.files.chunk_repair import abandon_chunk, list_unusable_commits, repair_chunk
 from tideover.agent.files.pacing import consume_in_background
 from tideover.agent.files.store_requests import PollDelay
@@ -23,6 +26,7 @@ from tideover.errors import CorruptDataError
 from tideover.filesystem.content.chunks import DamagedChunkError
 from tideover.filesystem.content.piece import read_piece
 from tideover.filesystem.content.stored_records import get_record_prefix
+from tideover.filesystem.publication.chunk_collector import PublishedCommit, read_horizon
 from tideover.filesystem.publication.chunk_copies import has_written_chunk
 from tideover.filesystem.publication.file_writer import Guard, SupersededError, check_guard
 from tideover.filesystem.publication.final_plan import MAX_SHARE_COUNT, FinalPlan
@@ -41,6 +45,7 @@ from tideover.protocol import events, history
 from tideover.protocol.identifiers import Ballot, parse_epoch
 from tideover.protocol.messages import LogPosition
 from tideover.protocol.records import Record
+from tideover.store.checkpoints import compute_bundle_digest
 from tideover.store.commit_log import CommitLog
 from tideover.store.throttle import TokenBucket
 from tideover.support.tasks import run_in_thread
@@ -88,6 +93,7 @@ class FilePublications:
         self._settings = context.server_settings
         self._running_prefix = f"{get_record_prefix(context.job_id)}/commits"
         self._running_publisher = RunningPublisher(context.store, context.job_id)
+        self.collection = ChunkCollection(context, context.inbound.consume)
         self._segments: dict[bytes, bytes] = {}
         self._next_running_time = 0.0
 
@@ -177,9 +183,11 @@ class FilePublications:
         def upload() -> None:
             self._log.read_job()  # It raises if the job has been deleted.
             piece = read_piece(bundle.get_view(index), label)
+            piece = piece._replace(manifest=replace(piece.manifest, bundle_digest=digest))
             upload_piece(context.store, piece, prefix, label.group, self._pace)
 
         with context.cache.unpinning(bundle):
+            digest = compute_bundle_digest(bundle.key, await bundle.entries)
             if self._final_bucket and not await context.cache.verify(bundle, includes_pages=False):
                 return False
             try:
@@ -284,30 +292,52 @@ class FilePublications:
         earlier_ids = [
             item for item in complete_ids if parse_epoch(item) <= parse_epoch(checkpoint_id)
         ]
-        if earlier_ids:
-            await context.call_store(
-                self._write_files, max(earlier_ids, key=parse_epoch), is_current
+        if not earlier_ids:  # Slow groups may skip different commits for a long time.
+            if slowest_id := await context.call_store(self._find_slowest_id):
+                self.collection.start_collection(slowest_id, None)
+            return
+        published_id = max(earlier_ids, key=parse_epoch)
+        try:
+            commit = await context.call_store(self._write_files, published_id, is_current)
+        except _TreeDamageError:
+            horizon = await context.call_store(
+                read_horizon, context.store, context.job_id, self._log
             )
+            if parse_epoch(published_id) < horizon:  # Another node has published a later commit.
+                raise SupersededError from None
+            raise
+        if commit is not None:
+            self.collection.start_collection(published_id, commit)
 
     def _list_complete_ids(self) -> list[str]:
         keys = self._context.store.list_keys(self._running_prefix)
         counts = Counter(key.split("/")[-2] for key in keys)
         return [item for item, count in counts.items() if count >= self._settings.group_count]
 
-    def _write_files(self, checkpoint_id: str, guard: Callable[[], bool]) -> None:
-        store, start_seconds = self._context.store, time.thread_time()
+    def _find_slowest_id(self) -> str | None:
+        """Return the earliest of the groups' last manifests, if each group has one."""
+        keys = (key.split("/")[-2:] for key in self._context.store.list_keys(self._running_prefix))
+        last_ids = {group: item for item, group in sorted(keys, key=lambda k: parse_epoch(k[0]))}
+        has_all_groups = len(last_ids) >= self._settings.group_count
+        return min(last_ids.values(), key=parse_epoch) if has_all_groups else None
+
+    def _write_files(self, checkpoint_id: str, guard: Guard) -> PublishedCommit | None:
+        store, start_seconds, commit = self._context.store, time.thread_time(), None
         tree = self._read_tree(f"{self._running_prefix}/{checkpoint_id}")
         try:
             if tree is not None:
                 with _attribute_damage(tree):
                     is_repeated = self._is_repeated(checkpoint_id)
                     self._running_publisher.publish(tree, guard, is_repeated=is_repeated)
+                digests = tuple(item.bundle_digest for item in tree.manifests)
+                commit = PublishedCommit(digests, tree.list_references())
         finally:
             cpu_seconds = time.thread_time() - start_seconds
             self._next_running_time = time.monotonic() + cpu_seconds / MAX_CPU_SHARE
         for name in store.list_directories(self._running_prefix):
             if parse_epoch(name) <= parse_epoch(checkpoint_id):
                 store.delete_prefix(f"{self._running_prefix}/{name}")
+        return commit
 
     def _read_tree(self, prefix: str) -> OutputTree | None:
         store = self._context.store

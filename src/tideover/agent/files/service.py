@@ -21,14 +21,17 @@ from tideover.checkpoint.piece import PieceLabel
 from tideover.connections.requests import FileRequest
 from tideover.errors import CorruptDataError
 from tideover.filesystem import agent_messages as messages
+from tideover.filesystem.content.chunk_ids import decode_epoch, get_origin
 from tideover.filesystem.content.chunks import DamagedChunkError
 from tideover.filesystem.content.piece import read_piece
+from tideover.filesystem.publication.chunk_collector import read_horizon
 from tideover.filesystem.references import FileReference
 from tideover.filesystem.settings import FileServerSettings
 from tideover.filesystem.waits import REPORT_SECONDS
 from tideover.protocol import events, history
-from tideover.protocol.identifiers import Epoch
+from tideover.protocol.identifiers import NO_EPOCH, Epoch, parse_epoch
 from tideover.protocol.messages import Failure, LinkFailure, Plan, Route, WaitCause
+from tideover.store.commit_log import CommitLog
 from tideover.support.tasks import run_in_thread
 
 EVIDENCE_ID = "evidence"  # In place of a checkpoint id.
@@ -59,6 +62,7 @@ class FileService:
         self._link: ServerLink | None = None
         self._load_result: asyncio.Future[Result | None] | None = None
         self._generation: Epoch | None = None
+        self._chunk_epoch = NO_EPOCH
         self._is_held = self._is_stopping = False
         self._waited_at: dict[WaitCause, float] = {}
         self._locks_refused_at = -math.inf
@@ -83,12 +87,13 @@ class FileService:
             self._context, self._requests, self._handle_event, self._replace_chunk
         )
         self._context.file_servers.add(self)
-        self._load_result = None
+        self._load_result, self._chunk_epoch = None, NO_EPOCH
         return self._settings, link.server_descriptor
 
     def load(self, piece: tuple[Buffer, int] | None, checkpoint_id: str = "") -> None:
         """`piece` is the files' piece of `checkpoint_id`, and is read until `wait_until_ready`."""
         assert self._link is not None
+        self._raise_epoch(parse_epoch(checkpoint_id) if piece else self._plan.header.epoch)
         if piece is None:
             self._load_result = self._link.call(messages.Load())
         else:
@@ -108,6 +113,7 @@ class FileService:
         """Start a generation with no connection."""
         self._close_connections(range(self._settings.group_count))
         self._generation = generation
+        self._raise_epoch(max(generation, self._plan.header.epoch))
         self._send(messages.Attach(generation))
 
     def enter_hold(self, checkpoint_id: str) -> None:
@@ -220,9 +226,9 @@ class FileService:
         async with self._snapshot_lock:
             if (link := self._link) is None:
                 self._raise_ended()
-            snapshot = await link.call(
-                messages.TakeSnapshot(references, label.checkpoint_id == EVIDENCE_ID)
-            )
+            if not (is_evidence := label.checkpoint_id == EVIDENCE_ID):
+                self._raise_epoch(parse_epoch(label.checkpoint_id))
+            snapshot = await link.call(messages.TakeSnapshot(references, is_evidence))
             if isinstance(snapshot, messages.SnapshotRefused):
                 self._fail(Failure("error", snapshot.message))
             if not isinstance(snapshot, messages.SnapshotTaken):
@@ -285,10 +291,29 @@ class FileService:
         self._waited_at.clear()
         self._close_connections(range(self._settings.group_count))
 
+    def _raise_epoch(self, epoch: Epoch) -> None:
+        """No new chunk's origin may precede a commit, since the collector has only its tables."""
+        if epoch > self._chunk_epoch:
+            self._chunk_epoch = epoch
+            self._send(messages.RaiseEpoch(epoch))
+
+    async def _may_be_collected(self, chunk_id: bytes) -> bool:
+        """Return whether the job has gone on without this server, or has overwritten the chunk."""
+        if not (origin := get_origin(chunk_id)):
+            return False
+        context, log = self._context, CommitLog(self._context.store)
+        horizon = await context.call_store(read_horizon, context.store, context.job_id, log)
+        return decode_epoch(origin) < horizon and (
+            self._chunk_epoch < horizon or not (await self.find_chunk(chunk_id)).is_referenced
+        )
+
     async def _replace_chunk(self, error: DamagedChunkError) -> bytes | None:
         """A shadow writes nothing to the store, and no rollback computes an input's chunk again."""
         if self._end_shadow is not None:
             raise error
+        if await self._may_be_collected(error.digest):
+            self.report_crash(f"a read has outlasted the checkpoints with its bytes: {error}")
+            return None
         if data := await repair_chunk(self._context, error):
             return data
         if not (await self.find_chunk(error.digest)).is_referenced:

@@ -1,7 +1,7 @@
 """The chunks that a group's files refer to.
 
 Invariant: a referenced chunk is *pending*, and then on this node and in each snapshot, or it is in
-the store, which deletes no chunk while the job can be resumed.
+the store, which keeps it while a checkpoint needs it, or its origin is not before the last one.
 """
 
 import asyncio
@@ -18,6 +18,7 @@ from tideover.filesystem.agent_messages import (
     StoreChunk,
     StoreRequest,
 )
+from tideover.filesystem.content.chunk_ids import get_digest
 from tideover.filesystem.content.chunks import compute_digest
 from tideover.filesystem.content.disk_cache import DiskCache, Location
 from tideover.filesystem.content.shared_calls import SharedCalls
@@ -59,7 +60,11 @@ class PendingChunk(NamedTuple):
 
 
 class ChunkPool:
-    """Uploads new chunks in the background, and fetches evicted ones on demand."""
+    """Uploads new chunks in the background, and fetches evicted ones on demand.
+
+    Attributes:
+        origin: That of the new chunks.
+    """
 
     def __init__(
         self,
@@ -69,11 +74,13 @@ class ChunkPool:
         disk_budget_bytes: int,
         max_pending_bytes: int,
     ) -> None:
+        self.origin = b""
         self._call_agent, self._waits = call_agent, waits
         self._disk = DiskCache(directory, disk_budget_bytes)
         room_bytes = max(disk_budget_bytes // 2, MAX_MEMORY_BYTES)
         self._max_pending_bytes = min(room_bytes, max_pending_bytes, MAX_PENDING_BYTES)
         self._reference_counts: Counter[bytes] = Counter()
+        self._ids: dict[bytes, bytes] = {}  # Those of referenced chunks, by their digest.
         self._pending: dict[bytes, PendingChunk] = {}
         self._queue: dict[bytes, PendingChunk] = {}  # Pending, and not being uploaded.
         self._pending_bytes = self._memory_bytes = 0
@@ -84,11 +91,12 @@ class ChunkPool:
         self._has_room, self._has_work = asyncio.Event(), asyncio.Event()
 
     def add(self, data: bytes | memoryview) -> bytes:
-        """Return the digest of a chunk, which the caller must `retain` before it next awaits."""
+        """Return the id of a chunk, which the caller must `retain` before it next awaits."""
         digest = compute_digest(data)
-        if digest not in self._reference_counts:
-            self._add_pending(digest, data, is_new=True)
-        return digest
+        chunk_id = self._ids.get(digest) or digest + self.origin
+        if chunk_id not in self._reference_counts:
+            self._add_pending(chunk_id, data, is_new=True)
+        return chunk_id
 
     def restore(self, digest: bytes, data: memoryview) -> None:
         """Copy a chunk of a piece, if a loaded extent refers to it."""
@@ -97,11 +105,13 @@ class ChunkPool:
 
     def retain(self, digest: bytes) -> None:
         self._reference_counts[digest] += 1
+        self._ids[get_digest(digest)] = digest
 
     def release(self, digest: bytes) -> None:
         self._reference_counts[digest] -= 1
         if not self._reference_counts[digest]:
             del self._reference_counts[digest]
+            self._ids.pop(get_digest(digest), None)
             self._remove_pending(digest)
             self._disk.remove(digest)
 

@@ -1,4 +1,7 @@
-"""Chunks: immutable byte strings that are named by their digest. The functions block."""
+"""Chunks: immutable byte strings that are named by their digest. The functions block.
+
+Wherever a `digest` names a chunk, it is the chunk's id, which may also have an origin.
+"""
 
 import threading
 from collections import deque
@@ -7,6 +10,7 @@ from collections.abc import Callable
 import xxhash
 
 from tideover.errors import CorruptDataError
+from tideover.filesystem.content.chunk_ids import get_digest, get_origin, get_origin_prefix
 from tideover.store.base import Bytes, Store
 from tideover.store.verified_reads import repeat_failed_read
 
@@ -29,14 +33,14 @@ def compute_digest(data: Bytes) -> bytes:
 
 
 def get_chunk_key(digest: bytes) -> str:
-    return f"chunks/{digest.hex()}"
+    return f"{get_origin_prefix(get_origin(digest))}/{get_digest(digest).hex()}"
 
 
 def verify_chunk(digest: bytes, data: Bytes | None, source: str) -> None:
     """Raise a `CorruptDataError` that names `source`, unless `data` has `digest`."""
     if data is None:
         raise CorruptDataError(f"{get_chunk_key(digest)} is missing from {source}")
-    if (actual_digest := compute_digest(data)) != digest:
+    if (actual_digest := compute_digest(data)) != get_digest(digest):
         raise CorruptDataError(
             f"{get_chunk_key(digest)} is corrupt in {source} (its digest is {actual_digest.hex()})"
         )

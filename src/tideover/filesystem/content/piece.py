@@ -1,5 +1,6 @@
 """The files' piece of a bundle: an index, and the chunks that it lists, one after the other."""
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
@@ -13,18 +14,20 @@ from tideover.filesystem.content.chunks import compute_digest
 NEW_INPUT_SCOPE = -1
 
 
-class GroupManifest(msgspec.Struct, frozen=True):
+class GroupManifest(msgspec.Struct, frozen=True, omit_defaults=True):
     """One group's files at a cut.
 
     Attributes:
         metadata: The digests of the segments with the names and inodes.
         contents: Those of the segments with the extents.
         input_scope: Selects the job's input records in the store.
+        bundle_digest: Only in the record of a commit's publication.
     """
 
     metadata: list[bytes]
     contents: list[bytes]
     input_scope: int
+    bundle_digest: str = ""
 
 
 class _Index(msgspec.Struct):
@@ -42,12 +45,14 @@ class Snapshot:
         chunks: list[PendingChunk],
         input_scope: int,
         input_records: bytes,
+        get_segment_id: Callable[[bytes], bytes] = compute_digest,
     ) -> None:
         segments = [
-            PendingChunk(compute_digest(item), len(item), item, 0) for item in metadata + contents
+            PendingChunk(get_segment_id(item), len(item), item, 0) for item in metadata + contents
         ]
         digests = [segment.digest for segment in segments]
         manifest = GroupManifest(digests[: len(metadata)], digests[len(metadata) :], input_scope)
+        self.manifest = manifest
         self._chunks = segments + chunks
         index = _Index(manifest, [(chunk.digest, chunk.size) for chunk in self._chunks])
         self._sections = {"index": msgspec.msgpack.encode(index), "inputs": input_records}

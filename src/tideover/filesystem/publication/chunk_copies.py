@@ -6,10 +6,11 @@ A copy counts only if it has the chunk's digest, so any source may be outdated o
 import contextlib
 import uuid
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 
 from tideover.checkpoint.piece import PieceLabel
 from tideover.errors import CorruptDataError, ProgramError, StoreError
+from tideover.filesystem.content.chunk_ids import get_digest
 from tideover.filesystem.content.chunks import (
     DamagedChunkError,
     compute_digest,
@@ -34,7 +35,8 @@ from tideover.store.keys import InvalidKeyError
 
 def select_valid_copy(digest: bytes, data: Bytes | None) -> bytes | None:
     """Return a copy of `data` if that has `digest`."""
-    return None if data is None or compute_digest(copy := bytes(data)) != digest else copy
+    is_valid = data is not None and compute_digest(copy := bytes(data)) == get_digest(digest)
+    return copy if is_valid else None
 
 
 def find_stored_copy(store: Store, settings: FileServerSettings, digest: bytes) -> bytes | None:
@@ -95,7 +97,7 @@ def has_written_chunk(
 def needs_chunk(store: Store, job_id: str, commit: Commit, digest: bytes) -> bool:
     """Return whether the store commit has a file with bytes of the chunk, or cannot be read."""
     try:
-        pieces = _iterate_pieces(store, job_id, commit)
+        pieces = iterate_pieces(store, job_id, commit)
         return any(has_written_chunk(item.manifest, item.chunks, digest) for item in pieces)
     except CorruptDataError:
         _check_job_is_readable(store)
@@ -135,7 +137,7 @@ def _iterate_stored_copies(
     for commit in _iterate_store_commits(CommitLog(store)):
         with contextlib.suppress(CorruptDataError, ProgramError):
             manifests, segments = [], {}
-            for piece in _iterate_pieces(store, settings.job_id, commit):
+            for piece in iterate_pieces(store, settings.job_id, commit):
                 yield piece.chunks.get(digest)
                 manifests.append(manifest := piece.manifest)
                 for item in (*manifest.metadata, *manifest.contents):
@@ -159,7 +161,10 @@ def _iterate_store_commits(log: CommitLog) -> Iterator[Commit]:
         yield from (item for item in commits if item.checkpoint_id == earlier.checkpoint_id)
 
 
-def _iterate_pieces(store: Store, job_id: str, commit: Commit) -> Iterator[FilePiece]:
+def iterate_pieces(
+    store: Store, job_id: str, commit: Commit, consume: Callable[[int], None] = lambda _: None
+) -> Iterator[FilePiece]:
+    """Yield each group's verified piece of a store commit, or raise `CorruptDataError`."""
     checkpoints = CheckpointStore(store, job_id)
     for group in range(len(commit.digests)):
         entries, key = (
@@ -167,7 +172,7 @@ def _iterate_pieces(store: Store, job_id: str, commit: Commit) -> Iterator[FileP
             (commit.checkpoint_id, group),
         )
         index, buffer = len(entries) - 1, memoryview(bytearray(entries[-1].byte_count))
-        checkpoints.download_piece(key, index, buffer, entries[-1].digest, lambda _: None)
+        checkpoints.download_piece(key, index, buffer, entries[-1].digest, consume)
         yield read_piece(buffer, PieceLabel(job_id, *key, index))
 
 

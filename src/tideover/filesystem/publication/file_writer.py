@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple, Self, TypeVar
 
+from tideover.filesystem.content.chunk_ids import get_digest
 from tideover.filesystem.content.chunks import get_chunk_key
 from tideover.filesystem.publication.manifests import map_in_threads
 from tideover.filesystem.publication.output_tree import OutputTree, Part
@@ -275,7 +276,8 @@ class FileWriter:
 
     def _refer_to_part(self, part: Part) -> bytes | ObjectRange:
         if part.digest:
-            return ObjectRange(get_chunk_key(part.digest), part.digest, part.offset, part.size)
+            key = get_chunk_key(part.digest)
+            return ObjectRange(key, get_digest(part.digest), part.offset, part.size)
         return self._tree.read_part(part)
 
     def _read_parts(self, parts: list[Part]) -> list[bytes]:

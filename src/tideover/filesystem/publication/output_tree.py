@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from tideover.filesystem.content.chunk_ids import get_digest
 from tideover.filesystem.content.chunks import compute_digest, download_chunk
 from tideover.filesystem.content.extents import (
     BLOCK_BYTES,
@@ -30,6 +31,7 @@ from tideover.filesystem.manifest import (
     list_published_files,
     list_replaced_inputs,
 )
+from tideover.filesystem.publication.chunk_collector import References, create_references
 from tideover.filesystem.publication.links import resolve_links
 from tideover.filesystem.publication.manifests import RECORD_THREAD_COUNT, map_ahead, map_in_threads
 from tideover.filesystem.publication.paths import (
@@ -55,7 +57,8 @@ class Part(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     def is_whole_chunk(self, data: Bytes) -> bool:
         """Return whether its digest shows that `data` is this part, without a read of the chunk."""
-        return (self.offset, self.size, self.digest) == (0, len(data), compute_digest(data))
+        is_whole = (self.offset, self.size) == (0, len(data))
+        return is_whole and get_digest(self.digest) == compute_digest(data)
 
 
 class OutputFile(NamedTuple):
@@ -107,6 +110,10 @@ class FileContents:
         files = list_published_files(self._metadata)
         return add_moved_inputs(files, self._metadata, self._inputs.list_entries)
 
+    def list_references(self) -> References:
+        blocks = (table.values() for table in self._blocks)
+        return create_references(zip(self.manifests, blocks, strict=True))
+
     def list_private_files(self, group: int) -> list[PublishedFile]:
         """Return what `group` has created or changed in the directories that only it sees."""
         metadata = [item if index == group else [] for index, item in enumerate(self._metadata)]
@@ -154,7 +161,10 @@ class FileContents:
 
     def describe_file(self, file: PublishedFile) -> OutputFile:
         parts = self._list_parts(file, 0, file.size)
-        version = compute_digest(msgspec.msgpack.encode(parts))
+        sources = [
+            (item.size, item.offset, get_digest(item.digest), item.input_path) for item in parts
+        ]
+        version = compute_digest(msgspec.msgpack.encode(sources))
         return OutputFile(file.size, parts, version, FileAttributes(file.mode, file.mtime_ns))
 
     def _list_parts(self, file: PublishedFile, offset: int, byte_count: int) -> list[Part]:
