@@ -23,7 +23,7 @@ Only the last option was built. The others were reasoned about.
 A restart rewrites bytes that are chunks already, so it costs hashing and no upload.
 
 A restart is not exact for an append of more than one request, a write of mapped pages, or a call whose position another waiting thread shares. A write inside an MPI call holds up the parking, which precedes the tracer.
-After 0.5 s such writes may fill the pool to twice its limit. If the store has taken nothing for 2 s, they may put another 2 GiB on the disk, which is the most that one call writes. A slow store does not allow that, so an ordinary checkpoint stays small. Beyond that, and for a page fault on bytes that only the store has, the cut waits for the store. **That is still open:** a notice then costs a rollback, though never the job.
+After 0.5 s such writes may fill the pool to twice its limit. If the store has taken nothing for 2 s, they may put another 2 GiB on the disk, which is the most that one call writes. A slow store does not allow that, so an ordinary checkpoint stays small. Beyond that, and for a page fault inside a call on bytes that only the store has, the cut waits for the store. **That is still open:** a notice then costs a rollback, though never the job.
 
 ## Causes
 

@@ -15,5 +15,9 @@ The simulator then showed a false eviction at the end of an outage, by a coordin
 **Large appends.** An append beyond that bound still prevented a takeover during an outage, since it cannot be restarted. Once the store has taken nothing for 2 s, a freeze lets it end on the node's disk: `test_takeover_succeeds_during_a_large_append`.
 The switch then moves up to 2 GiB more.
 
-**Open.** A page fault on bytes that only the store has: `test_takeover_succeeds_during_a_page_fault`. The thread cannot stop before the request has a reply, and the only reply without the bytes is an error, which the kernel turns into SIGBUS,
-or inside a system call into EFAULT or a short count. The tracer could drop that signal and repeat the instruction, but cannot undo an arbitrary call. That was not built. The first use of an inbox file waits likewise.
+**Page faults.** A thread that faults on bytes that only the store has cannot stop before the request has a reply, and the only reply without the bytes is an error.
+After 2 s of waiting, a freeze now has that read fail. The kernel then repeats the fault after the stop, or sends SIGBUS, which the tracer drops, so the instruction runs again: `test_takeover_succeeds_during_a_page_fault`.
+That test's expected failure had never reached its notice: it waited for the state D, and the thread sleeps interruptibly.
+
+**Open.** A fault inside a system call becomes EFAULT or a short count, and the tracer cannot undo an arbitrary call. A fault inside an MPI call holds up the parking, which precedes the tracer.
+A SIGBUS that is ignored, or blocked with a handler, would lose its action. These, and the first use of an inbox file, still wait for the store.

@@ -88,7 +88,7 @@ def is_blocked_in_writev(process):
 
 def is_blocked_in_page_fault(process):
     number = Path(f"/proc/{process.pid}/syscall").read_text().split()[0]
-    return number == "-1" and process.status() == psutil.STATUS_DISK_SLEEP
+    return number == "-1" and process.status() in (psutil.STATUS_SLEEPING, psutil.STATUS_DISK_SLEEP)
 
 
 def reclaim_during_call(sandbox_job, rank):
@@ -204,18 +204,20 @@ def start_mapping_job(job, *options):
     return sandbox_job
 
 
-@pytest.mark.xfail(strict=True, reason="EXT-10: a page fault that waits cannot be interrupted")
-def test_takeover_succeeds_during_a_page_fault(job):
-    sandbox_job = start_mapping_job(job, "--notice=8s")
-    node = gated.find_node(sandbox_job.advance_to_gate(0), 0)
-    (process,) = gated.list_rank_processes(job, node)
+@pytest.mark.parametrize("rank", [0, 1])
+def test_takeover_succeeds_during_a_page_fault(job, rank):
+    """EXT-10. The store stays suspended until `rank` has moved."""
+    sandbox_job = start_mapping_job(job)
+    status = sandbox_job.advance_to_gate(0)
+    (process,) = gated.list_rank_processes(job, gated.find_node(status, 0))
+    takeover_count = len(job.wait_for_events(history.TakeoverFinished))
     with suspend_process(job.find_file_server()):
         start_call(job)
         wait_until(lambda: is_blocked_in_page_fault(process), "the page fault")
-        os.kill(node.pid, signal.SIGTERM)
-        time.sleep(8)  # The length of the notice.
-        job.kill_nodes([node])
+        os.kill(gated.find_node(status, rank).pid, signal.SIGTERM)
+        job.wait_for_events(history.TakeoverFinished, takeover_count + 1)
     assert sandbox_job.finish()["rollback_count"] == 0
+    assert job.gates.list_reports("call", 0) == [0]
 
 
 @pytest.mark.parametrize("call", ["append", "page_fault"])

@@ -88,6 +88,7 @@ class CallKind(enum.IntEnum):
     WRITE = 2
     APPEND = 3  # With RWF_APPEND. A request itself shows O_APPEND.
     NAMES = 4  # It resolves a path, or lists a directory.
+    FAULT = 5  # No call, but an instruction's page fault.
 
 
 class FileCall(NamedTuple):

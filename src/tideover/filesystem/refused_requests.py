@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import math
 import os
 import time
 
@@ -14,6 +15,8 @@ from tideover.filesystem.waits import Waits
 RETRY_SECONDS = 0.1
 # A request that has waited for this time shows an outage, and not a slow store.
 STALL_SECONDS = 2.0
+# The kernel repeats the read of a page fault before it gives up.
+_FAULT_RETRY_SECONDS = 1.0
 _NAME_OPCODES = (Opcode.LOOKUP, Opcode.READDIR)
 
 
@@ -30,6 +33,8 @@ class _RefusedRequest:
         """Return whether the restart of `call` replaces this request."""
         if call.kind == CallKind.NAMES:
             return self.tid == call.tid and self.opcode in _NAME_OPCODES
+        if call.kind == CallKind.FAULT:
+            return (self.tid, self.opcode) == (call.tid, Opcode.READ)
         if (self.tid, self.inode) != (call.tid, call.inode):
             return False
         if call.kind == CallKind.READ:
@@ -48,6 +53,7 @@ class RefusedRequests:
         self._waits = waits
         self._requests: dict[int, _RefusedRequest] = {}
         self._restarted_reads: dict[int, FileCall] = {}  # The last one of each thread.
+        self._stalled_at = -math.inf  # When a page fault has last shown an outage.
 
     async def wait_for_retry(
         self, opcode: int, tid: int, inode: int, body: bytes, started_at: float
@@ -66,11 +72,18 @@ class RefusedRequests:
         """Fail the refused requests of `call`. Return whether it has any.
 
         A read that exceeds the cache fetches all its bytes again, and would never end if each
-        checkpoint restarted it. So only an outage restarts a read for a second time.
+        checkpoint restarted it. So only an outage restarts a read for a second time, and a
+        page fault at all.
         """
         requests = [item for item in self._requests.values() if item.belongs_to(call)]
-        if requests and call.kind == CallKind.READ:
-            wait_seconds = time.monotonic() - min(item.started_at for item in requests)
+        now = time.monotonic()
+        wait_seconds = now - min((item.started_at for item in requests), default=now)
+        if call.kind == CallKind.FAULT:
+            if wait_seconds >= STALL_SECONDS:
+                self._stalled_at = now
+            if now - self._stalled_at > _FAULT_RETRY_SECONDS:
+                return False
+        elif requests and call.kind == CallKind.READ:
             if self._restarted_reads.get(call.tid) == call and wait_seconds < STALL_SECONDS:
                 return False
             self._restarted_reads[call.tid] = call

@@ -3,7 +3,8 @@
 The file server fails the waiting request. At the thread's next stop, the tracer moves the file's
 position back, and the thread to its system call instruction. The whole call is then made again,
 with the same bytes at the same offsets, so neither the program nor an image sees a partial one.
-A call on a path has no effect before the path is resolved.
+A call on a path has no effect before the path is resolved. A page fault fails with SIGBUS, which
+the tracer drops, so the instruction is executed again.
 """
 
 import contextlib
@@ -11,6 +12,7 @@ import errno
 import os
 import signal
 import stat
+import struct
 from collections.abc import Collection
 from typing import NamedTuple
 
@@ -34,6 +36,8 @@ _NAME_CALLS = {
     Call.EXECVEAT, Call.FACCESSAT, Call.FACCESSAT2, Call.READLINK, Call.READLINKAT,
 }  # fmt: skip
 _KCMP_FILE, _ALL_BITS = 0, (1 << 64) - 1
+_BUS_BIT = 1 << signal.SIGBUS - 1
+_BUS_ERROR_PREFIX = struct.pack("iii", signal.SIGBUS, 0, 2)  # The siginfo_t of BUS_ADRERR.
 
 
 class _BlockedCall(NamedTuple):
@@ -84,6 +88,7 @@ class CallRestarts:
     def __init__(self, statuses: StatusQueue) -> None:
         self._statuses = statuses
         self._calls: dict[int, tuple[_BlockedCall, FileCall]] = {}  # By the thread's id.
+        self._fault_masks: dict[int, int] = {}  # The signal mask of each thread in a page fault.
 
     def interrupt_calls(self, tracees: Collection[Tracee]) -> bool:
         """Return whether a call is interrupted. `tracees` are all threads that are not held."""
@@ -94,6 +99,9 @@ class CallRestarts:
             for tracee in tracees:
                 call = calls[tracee.tid]
                 if call is None or not tracee.is_interrupted:
+                    continue
+                if call.number < 0:
+                    has_interrupted |= self._interrupt_fault(tracee.tid)
                     continue
                 others = (item for tid, item in calls.items() if tid != tracee.tid)
                 if call.number in _NAME_CALLS:
@@ -114,9 +122,12 @@ class CallRestarts:
 
     def forget_thread(self, tid: int) -> None:
         self._calls.pop(tid, None)
+        self._fault_masks.pop(tid, None)
 
     def restart_call(self, tracee: Tracee, status: int) -> bool:
         """Call at each stop. Return whether it is consumed, and the thread is to stop again."""
+        if (mask := self._fault_masks.pop(tracee.tid, None)) is not None:
+            return self._drop_bus_error(tracee, status, mask)
         if (entry := self._calls.pop(tid := tracee.tid, None)) is None:
             return False
         (call, file_call), registers = entry, arch.read_registers(tid)
@@ -138,6 +149,34 @@ class CallRestarts:
             arguments = (call.descriptor, -registers.result, os.SEEK_CUR)
             self._run_seek(tracee, registers.prepare_call(address, Call.LSEEK, arguments))
         arch.write_registers(tid, registers.prepare_call(address, call.number, call.arguments))
+        tracee.interrupt()
+        ptrace.send_request(ptrace.Request.CONT, tid)
+        return True
+
+    def _interrupt_fault(self, tid: int) -> bool:
+        """A SIGBUS that is blocked or ignored resets its action, which must not change."""
+        status = procfs.read_status(tid)
+        blocked, ignored, caught = (int(status[key], 16) for key in ("SigBlk", "SigIgn", "SigCgt"))
+        if (ignored | blocked & caught) & _BUS_BIT:
+            return False
+        if is_interrupted := interrupt_call(FileCall(tid, CallKind.FAULT)):
+            self._fault_masks.setdefault(tid, blocked)
+        return is_interrupted
+
+    def _drop_bus_error(self, tracee: Tracee, status: int, mask: int) -> bool:
+        """The kernel delivers that signal before any other. It also has unblocked it."""
+        tid = tracee.tid
+        infos = ptrace.read_queued_signals(tid, is_shared=False)
+        if status >> 8 == signal.SIGBUS:
+            infos.append(ptrace.read_signal_info(tid))
+        if not any(info.startswith(_BUS_ERROR_PREFIX) for info in infos):
+            return False  # The kernel itself repeats the fault.
+        while status >> 8 != signal.SIGBUS:
+            ptrace.send_request(ptrace.Request.CONT, tid)
+            if not os.WIFSTOPPED(status := self._statuses.take_status(tid)):
+                self._statuses.entries.append((tid, status))
+                return True
+        ptrace.write_signal_mask(tid, mask)
         tracee.interrupt()
         ptrace.send_request(ptrace.Request.CONT, tid)
         return True
