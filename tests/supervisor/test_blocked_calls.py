@@ -13,7 +13,7 @@ from tideover.supervisor.blocked_calls import BlockedCalls
 from tideover.supervisor.idle_threads import list_thread_states
 
 PROGRAM = """
-import ctypes, os, signal, subprocess, threading
+import os, signal, subprocess, threading
 reader, writer = os.pipe()
 {wake_source}
 print(flush=True)
@@ -23,7 +23,6 @@ WAITS = {"futex": "threading.Event().wait()", "process": "os.read(reader, 1)"}
 WAKE_SOURCES = {
     "none": "",
     "alarm": "signal.signal(signal.SIGALRM, print); signal.alarm(10**6)",
-    "posix timer": "ctypes.CDLL('librt.so.1').timer_create(1, None, (ctypes.c_long * 1)())",
     "child": "child = subprocess.Popen(['sleep', 'infinity'])",
 }
 
@@ -53,18 +52,3 @@ def test_waiting_thread_is_blocked_only_without_a_wake_source(activity, wake_sou
                 assert not any(update_calls() for _ in range(3))
         finally:
             kill_processes([psutil.Process(pid), *children])
-
-
-@pytest.mark.xfail(strict=True, reason="KB-34: a POSIX timer that is not armed hides a deadlock")
-def test_timer_that_is_not_armed_is_no_wake_source():
-    source = PROGRAM.format(wake_source=WAKE_SOURCES["posix timer"], wait=WAITS["process"])
-    with subprocess.Popen([sys.executable, "-c", source], stdout=subprocess.PIPE) as process:
-        try:
-            process.stdout.readline()
-            pids = [process.pid]
-            wait_until(lambda: list_thread_states(pids)[0].activity == "process", "the wait")
-            mpi = SimpleNamespace(list_engine_threads=lambda _: set())
-            calls = BlockedCalls(mpi, lambda: pids, lambda _: False, print)
-            assert calls.examine_group(lambda _: 0).idle_switch_count is not None
-        finally:
-            process.kill()

@@ -30,6 +30,15 @@ signal.setitimer(signal.ITIMER_REAL, 0)
 threading.Thread(target=threading.Event().wait, daemon=True).start()
 pass_gate()
 """,
+    "POSIX timer that is not armed": """
+import ctypes
+library, timer = ctypes.CDLL("librt.so.1"), ctypes.c_void_p()
+assert not library.timer_create(1, None, ctypes.byref(timer))
+for seconds in (10**6, 0):
+    assert not library.timer_settime(timer, 0, (ctypes.c_long * 4)(0, 0, seconds, 0), None)
+threading.Thread(target=threading.Event().wait, daemon=True).start()
+pass_gate()
+""",
     "generalized request": """
 if world.rank:
     request = MPI.Grequest.Start(lambda status: None, lambda: None, lambda is_complete: None)
@@ -61,11 +70,22 @@ def test_only_the_real_deadlock_is_diagnosed(sandbox_job, name):
     assert "deadlock: no rank can continue" in job.launcher.stderr
 
 
+ALARMS = {
+    "alarm": "signal.alarm(10**6)",
+    "POSIX timer": (
+        "import ctypes; library, timer = ctypes.CDLL('librt.so.1'), ctypes.c_void_p(); "
+        "library.timer_create(1, None, ctypes.byref(timer)); "
+        "library.timer_settime(timer, 0, (ctypes.c_long * 4)(0, 0, 10**6, 0), None)"
+    ),
+}
+
+
+@pytest.mark.parametrize("kind", ALARMS)
 @pytest.mark.parametrize("is_restored", [False, True])
-def test_wait_for_a_child_that_only_an_alarm_ends_is_no_deadlock(sandbox_job, is_restored):
-    source = """
+def test_wait_for_a_child_that_only_an_alarm_ends_is_no_deadlock(sandbox_job, is_restored, kind):
+    source = f"""
 if not (pid := os.fork()):
-    signal.alarm(10**6)
+    {ALARMS[kind]}
     os.read(os.pipe()[0], 1)
 threading.Thread(target=lambda: (os.waitpid(pid, 0), world.send(None, 0))).start()
 pass_gate()

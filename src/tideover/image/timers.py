@@ -110,13 +110,17 @@ def restore_timers(
                 f"a POSIX timer got the id {identifier}, expected {timer.identifier}"
             )
     batch = CallBatch()
-    for timer in timers:
-        value = encode_timer_value(timer.remaining_ns, timer.interval_ns)
-        batch.add_call(Call.TIMER_SETTIME, timer.identifier, 0, value, 0)
+    values = {
+        item.identifier: encode_timer_value(item.remaining_ns, item.interval_ns) for item in timers
+    }
+    for identifier, value in values.items():
+        batch.add_call(Call.TIMER_SETTIME, identifier, 0, value, 0)
     for which, value in zip(INTERVAL_TIMERS, interval_timers, strict=True):
         batch.add_call(Call.SETITIMER, which, value, 0)
     leader.run_batch(batch)
     process.trees.alarms.record_value(process.pid, interval_timers[0])
+    for identifier, value in values.items():
+        process.trees.alarms.record_posix_value(process.pid, identifier, value)
 
 
 def _skip_identifiers(process: StoppedProcess, identifiers: range) -> None:

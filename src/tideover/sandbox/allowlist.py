@@ -264,9 +264,7 @@ def _create_argument_rules() -> dict[int, Rule]:
         Call.CLOCK_NANOSLEEP: Rule(ALLOW, _CPU_CLOCK_CASES),
         **dict.fromkeys(_parse_calls("alarm"), Rule(_OBSERVE)),
         Call.SETITIMER: Rule(ALLOW, _match_values(0, (signal.ITIMER_REAL,), _OBSERVE)),
-        Call.TIMER_SETTIME: Rule(
-            ALLOW, (Case(1, Comparison.HAS_ANY_BIT, _TIMER_ABSTIME, _OBSERVE),)
-        ),
+        Call.TIMER_SETTIME: Rule(_OBSERVE),
         Call.MLOCKALL: Rule(ALLOW, (Case(0, Comparison.HAS_ANY_BIT, MCL_FUTURE, _OBSERVE),)),
         Call.RT_SIGACTION: Rule(
             ALLOW, _match_values(1, (0,), ALLOW) + _match_values(0, (signal.SIGSEGV,), _OBSERVE)

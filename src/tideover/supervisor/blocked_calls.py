@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from tideover.mpi.service import MpiService
 from tideover.supervisor import messages
-from tideover.supervisor.idle_threads import ThreadState, has_posix_timer, list_thread_states
+from tideover.supervisor.idle_threads import ThreadState, list_thread_states
 
 THREAD_CHECK_SECONDS = 0.5
 SECOND_CHECK_SECONDS = 0.02
@@ -70,7 +70,7 @@ class BlockedCalls:
             for pid in self._list_pids():
                 states += (process_states := list_thread_states([pid], engine_tids))
                 is_active = any(state.activity == "active" for state in process_states)
-                if is_active or self._has_timer(pid):
+                if is_active or self._is_alarm_armed(pid):
                     return messages.BlockedConfirmed()
         except OSError:
             return messages.BlockedConfirmed()
@@ -81,9 +81,6 @@ class BlockedCalls:
                     return messages.BlockedConfirmed()
                 lock_calls[rank] = f"waiting for a lock on {state.locked_path!r}"
         return messages.BlockedConfirmed(sum(state.switch_count for state in states), lock_calls)
-
-    def _has_timer(self, pid: int) -> bool:
-        return self._is_alarm_armed(pid) or has_posix_timer(pid)
 
     def _are_threads_idle(self, rank: int, pid: int, engine_tids: set[int]) -> bool:
         """A waiting thread is idle if all helper processes are, and no timer can send a signal.
@@ -96,7 +93,7 @@ class BlockedCalls:
                 return True
             if any(state.activity in ("active", "lock") for state in states):
                 return False
-            if any(map(self._has_timer, pids := self._list_pids())):
+            if any(map(self._is_alarm_armed, pids := self._list_pids())):
                 return False
             states += list_thread_states(sorted({*pids} - {*self._mpi.list_pids()}))
         except OSError:

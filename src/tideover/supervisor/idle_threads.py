@@ -61,11 +61,6 @@ def list_thread_states(
     return states
 
 
-def has_posix_timer(pid: int) -> bool:
-    """procfs does not show whether it is armed."""
-    return bool(procfs.read_file(f"/proc/{pid}/timers"))
-
-
 def _find_locked_path(pid: int, number: int, arguments: list[int]) -> str:
     """Only the job's processes can hold the lock of a file that the file server has."""
     descriptor, command = (argument & 0xFFFFFFFF for argument in arguments[:2])

@@ -124,6 +124,8 @@ class ObservedCalls:
             shared_calls.redirect_directory_lock(tracee, registers)
         elif number in ALARM_CALLS:
             self._trees.alarms.record_call(pid, tid, registers)
+        elif number == Call.TIMER_SETTIME:
+            tracee.exit_handler = self._trees.alarms.begin_posix_call(pid, tid, registers)
         elif number == Call.GETCWD:
             shared_calls.redirect_path_query(tracee, registers)
         elif number in file_calls.WRITING_CALLS:
