@@ -2,6 +2,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from tideover.admin import operations
 from tideover.admin.operations import Operation
 from tideover.connections.requests import SaveRequest
 from tideover.errors import TideoverError
@@ -25,6 +26,17 @@ def test_checkpoint_repeats_the_highest_required_step_to_the_next_coordinator():
         SaveRequest(epoch, 160),
         SaveRequest(epoch, 160),
     ]
+
+
+def test_long_operation_names_what_the_job_waits_for_once(monkeypatch):
+    monkeypatch.setattr(operations, "LONG_WAIT_SECONDS", 0)
+    client, messages = Mock(), []
+    client.read_tail.return_value = Mock(outcome=None, index=1)
+    client.log.read.side_effect = [None, None, Mock(outcome=Mock(message=""))]
+    client.query_status.return_value = JobStatus(state="stopping", message="the store fails")
+
+    Operation(client, None, messages.append).stop_job()
+    assert messages == ["still waiting; the job is stopping: the store fails"]
 
 
 @pytest.mark.parametrize("is_accepted", [False, True])

@@ -12,6 +12,7 @@ from tideover.errors import ConfigurationError, StoreError, TideoverError
 from tideover.protocol.records import Outcome, Record
 from tideover.protocol.status import JobStatus, NodeStatus, SaveProgress
 from tideover.store.checkpoints import CheckpointStore
+from tideover.support.console import LONG_WAIT_SECONDS
 from tideover.support.units import format_duration
 
 MIN_POLL_SECONDS = 0.05
@@ -58,7 +59,7 @@ class Operation:
         self._timeout_seconds = timeout_seconds
         self._show_message = show_message
         self._shown_messages: set[str] = set()
-        self._started_at = self._answered_at = time.monotonic()
+        self._started_at = self._answered_at = self._reported_at = time.monotonic()
 
     def stop_job(self) -> Record:
         """Save and stop the job. Return the record of its outcome."""
@@ -175,12 +176,20 @@ class Operation:
             yield tail
             now = time.monotonic()
             self._check_timeouts(now)
+            if now - self._reported_at >= LONG_WAIT_SECONDS:
+                self._reported_at = now
+                self._report_job_state(tail)
             time.sleep(min(MAX_POLL_SECONDS, MIN_POLL_SECONDS + (now - self._started_at) / 20))
             try:
                 while tail.outcome is None and (record := self._client.log.read(tail.index + 1)):
                     tail = _hide_abandoned_run(record)
             except StoreError as error:
                 self._show_once(f"waiting for the store: {error}", "store")
+
+    def _report_job_state(self, tail: Record) -> None:
+        if status := self._client.query_status(tail):
+            state = ": ".join(filter(None, (status.state, status.message)))
+            self._show_once(f"still waiting; the job is {state}")
 
     def _check_timeouts(self, now: float) -> None:
         if self._timeout_seconds is None and now - self._answered_at > COORDINATOR_TIMEOUT_SECONDS:

@@ -24,6 +24,7 @@ from tideover.filesystem.content.stored_records import (
 )
 from tideover.protocol.records import JobDescription
 from tideover.store.base import Store
+from tideover.support.console import report_long_wait
 from tideover.support.tasks import run_in_thread
 
 MAX_STDIN_BYTES = 64 << 20
@@ -74,7 +75,8 @@ def has_other_stdin(store: Store, job: JobDescription, settings: NodeSettings) -
     has_bytes = digest not in (None, _compute_input_digest(PipedInput()))
     if not has_bytes and not select.select([0], [], [], SILENT_PIPE_TIMEOUT_SECONDS)[0]:
         return False
-    own = _read_stdin()
+    with report_long_wait("the end of standard input, to compare it with the finished job's"):
+        own = _read_stdin()
     if not own.data or _compute_input_digest(own) == digest:
         return False
     return job.has_piped_stdin or compute_digest(own.data).hex() != job.stdin_digest

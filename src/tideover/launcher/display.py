@@ -13,11 +13,17 @@ from rich.segment import Segment, Segments
 
 from tideover.agent.logs.descriptions import describe_entry, describe_progress
 from tideover.agent.logs.failure_announcer import FailureAnnouncer
-from tideover.agent.logs.line_writer import LineWriter, describe_output_error, write_all
+from tideover.agent.logs.line_writer import (
+    OUTPUT_READER,
+    LineWriter,
+    describe_output_error,
+    write_all,
+)
 from tideover.agent.supervisor_messages import ErrorTextPrinted
 from tideover.launcher.cluster import Observer
 from tideover.protocol import history
 from tideover.protocol.status import JobStatus
+from tideover.support.console import report_long_wait
 
 PROGRESS_LINE_SECONDS = 10.0
 
@@ -73,7 +79,8 @@ class Display(Observer):
         """Write what is queued, and remove the progress bar."""
         self._messages.add(b"".join(line + b"\n" for line in self._partial_error_lines.values()))
         try:
-            self._output.close()
+            with report_long_wait(OUTPUT_READER):
+                self._output.close()
             self._messages.close()
         finally:
             if self._is_live:

@@ -10,6 +10,7 @@ from tideover.agent.settings import NodeSettings
 from tideover.errors import TideoverError
 from tideover.launcher.fork_messages import NodeForked, NodeReaped, StartFailed, StartNode
 from tideover.launcher.helper_process import HelperProcess
+from tideover.support.console import report_long_wait
 
 _decoder: msgspec.msgpack.Decoder[NodeForked | NodeReaped | StartFailed] = msgspec.msgpack.Decoder(
     NodeForked | NodeReaped | StartFailed
@@ -45,7 +46,8 @@ class ForkClient:
                 pass  # The fork server has exited, and `read_messages` reports why.
             except OSError as error:
                 raise TideoverError(f"cannot start {request.node_id}: {error}") from error
-            reply = await self._replies.get()
+            with report_long_wait(f"process {self._process.pid} to start {request.node_id}"):
+                reply = await self._replies.get()
         if isinstance(reply, StartFailed):
             connection.close()
             raise TideoverError(reply.message)

@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from tideover.launcher.fork_messages import MAX_MESSAGE_BYTES
+from tideover.support.console import report_long_wait
 
 Settings = TypeVar("Settings")
 
@@ -34,6 +35,7 @@ class HelperProcess:
                 env={**os.environ, **environment},
                 start_new_session=True,
             )
+        self.pid = self._process.pid
 
     def send_settings(self, settings: Any) -> None:
         """If the helper has exited, `receive` reports that."""
@@ -60,7 +62,8 @@ class HelperProcess:
     async def close(self) -> None:
         """Tell the helper to clean up, and wait until it has exited."""
         self.control.shutdown(socket.SHUT_RDWR)
-        await asyncio.to_thread(self._process.wait)
+        with report_long_wait(f"the launcher's process {self.pid} to clean up and exit"):
+            await asyncio.to_thread(self._process.wait)
         self.control.close()
 
 

@@ -12,6 +12,7 @@ from typing import IO, NamedTuple
 
 MAX_QUEUED_BYTES = 64 << 20
 RETRY_SECONDS = 0.5
+OUTPUT_READER = "the reader of standard output to take the last lines"
 _FULL_DISK_ERRORS = (errno.ENOSPC, errno.EDQUOT)
 
 

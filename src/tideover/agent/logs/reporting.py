@@ -22,7 +22,12 @@ from tideover.agent.context import NodeContext
 from tideover.agent.logs.descriptions import describe_entry
 from tideover.agent.logs.failure_announcer import FailureAnnouncer
 from tideover.agent.logs.line_printer import LinePrinter
-from tideover.agent.logs.line_writer import LineWriter, describe_output_error, write_all
+from tideover.agent.logs.line_writer import (
+    OUTPUT_READER,
+    LineWriter,
+    describe_output_error,
+    write_all,
+)
 from tideover.agent.logs.log_recorder import LogRecorder
 from tideover.agent.logs.send_queue import SendQueue, get_backlog_path
 from tideover.agent.logs.unconfirmed_text import UnconfirmedText
@@ -40,6 +45,7 @@ from tideover.protocol.records import JobDescription
 from tideover.protocol.status import JobStatus
 from tideover.store.base import Store
 from tideover.store.event_log import MERGE_PERIOD_SECONDS, EventLogWriter
+from tideover.support.console import report_long_wait
 from tideover.support.tasks import run_in_thread
 from tideover.support.ticks import wait_for_tick
 
@@ -276,7 +282,8 @@ class StandaloneReporter:
         try:
             await asyncio.gather(self._flush_events(), self.logs.flush(), self._printer.flush())
         finally:
-            self._output.close()
+            with report_long_wait(OUTPUT_READER):
+                self._output.close()
             self._messages.close()
 
     async def _flush_events_periodically(self) -> None:

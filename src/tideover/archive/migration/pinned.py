@@ -17,7 +17,7 @@ from pathlib import Path
 
 from tideover.errors import ConfigurationError
 from tideover.support.architecture import IS_AARCH64
-from tideover.support.console import print_message
+from tideover.support.console import print_message, report_long_wait
 
 PINNED_COMMIT = "abdf0b4d47e946f34d475cd44b78516c20c73f37"
 PINNED_VERSION = "0.1.0"  # A released job's identity has it.
@@ -59,7 +59,8 @@ def locate_command(path: str | None, format_version: int, is_compiled: bool) -> 
     directory = _install_commit(path, format_version)
     python = [str(directory / "bin" / "python"), "-P"]
     with (directory / "lock").open("w") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        with report_long_wait(f"another process that installs into {directory}"):
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
         _install_compiler(python)
         has_client = is_compiled and not IS_AARCH64
         _run_installation_step([*python, "-c", _BUILD_ENGINE + _BUILD_CLIENT * has_client])
@@ -100,7 +101,8 @@ def _install_commit(repository: str | None, format_version: int) -> Path:
     try:
         directory.mkdir(parents=True, exist_ok=True)
         with (directory / "lock").open("w") as lock_file:
-            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            with report_long_wait(f"another process that installs into {directory}"):
+                fcntl.flock(lock_file, fcntl.LOCK_EX)
             if not (directory / "complete").exists():
                 _extract_source(repository or _find_repository(), directory)
                 if format_version == 1:  # `MAX` and `MIN` of objects did not propagate a NaN yet.
