@@ -23,6 +23,10 @@ int main(int argc, char **argv) {
         if (!strcmp(argv[1], "Comm_flush")) MPI_Comm_flush_buffer(WORLD);
         if (!strcmp(argv[1], "Comm_detach"))
             MPI_Comm_detach_buffer(WORLD, &detached, &detached_size);
+        MPI_Request request = MPI_REQUEST_NULL;
+        if (!strcmp(argv[1], "iflush")) MPI_Buffer_iflush(&request);
+        if (!strcmp(argv[1], "Comm_iflush")) MPI_Comm_iflush_buffer(WORLD, &request);
+        MPI_Wait(&request, MPI_STATUS_IGNORE);
         if (detached != buffer || detached_size != total) return 1;
         fclose(fopen("detached", "w"));
     }
@@ -35,7 +39,8 @@ int main(int argc, char **argv) {
     return MPI_Finalize();
 }
 """
-# Arguments: the size and the count of the messages. Each rank detaches before it receives.
+# Arguments: the size and the count of the messages. Each rank detaches before it receives, or with
+# a third argument waits for a nonblocking flush.
 DETACH_BEFORE_RECEIVE = r"""
 int main(int argc, char **argv) {
     int size = atoi(argv[1]), count = atoi(argv[2]), total = count * (size + MPI_BSEND_OVERHEAD);
@@ -45,12 +50,35 @@ int main(int argc, char **argv) {
     MPI_Buffer_attach(buffer, total);
     for (; *data < count; ++*data)
         MPI_Bsend(data, size, MPI_BYTE, (rank + 1) % rank_count, 0, WORLD);
-    MPI_Buffer_detach(&buffer, &total);
+    MPI_Request request = MPI_REQUEST_NULL;
+    if (argc > 3) MPI_Buffer_iflush(&request);
+    else MPI_Buffer_detach(&buffer, &total);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
     for (int index = 0; index < count; index++) {
         MPI_Recv(data, size, MPI_BYTE, MPI_ANY_SOURCE, 0, WORLD, MPI_STATUS_IGNORE);
         if (*data != index) return 1;
     }
     puts("done");
+    return MPI_Finalize();
+}
+"""
+# The flush precedes a message that rank 2 receives only after the flush has ended.
+SEND_AFTER_FLUSH = r"""
+int main(void) {
+    enum { SIZE = 20 * MIB };
+    char *data = calloc(SIZE, 1);
+    MPI_Request request;
+    initialize_mpi();
+    MPI_Buffer_attach(malloc(3 * SIZE), 3 * SIZE);
+    if (rank == 1) {
+        MPI_Bsend(data, SIZE, MPI_BYTE, 0, 0, WORLD);
+        MPI_Buffer_iflush(&request);
+        MPI_Bsend(data, SIZE, MPI_BYTE, 2, 0, WORLD);
+        for (int flag = 0; !flag;) MPI_Test(&request, &flag, MPI_STATUS_IGNORE);
+        fclose(fopen("flushed", "w"));
+    }
+    while (rank == 2 && access("flushed", F_OK)) usleep(1000);
+    if (rank != 1) MPI_Recv(data, SIZE, MPI_BYTE, 1, 0, WORLD, MPI_STATUS_IGNORE);
     return MPI_Finalize();
 }
 """
@@ -80,7 +108,15 @@ int main(void) {
 
 @pytest.mark.parametrize(
     ("call", "group_size"),
-    [("detach", 1), ("detach", 2), ("flush", 2), ("Comm_detach", 1), ("Comm_flush", 2)],
+    [
+        ("detach", 1),
+        ("detach", 2),
+        ("flush", 2),
+        ("Comm_detach", 1),
+        ("Comm_flush", 2),
+        ("iflush", 1),
+        ("Comm_iflush", 2),
+    ],
 )
 def test_detach_waits_for_a_message_that_needs_its_sender(tmp_path, call, group_size):
     command = [compile_source(tmp_path, LATE_RECEIVER), call, 20 * MIB, 2]
@@ -105,6 +141,15 @@ def test_detach_writes_small_messages_beyond_the_window(tmp_path, group_size):
 def test_cycle_of_detaches_ends(tmp_path, size, count, rank_count, group_size):
     command = [compile_source(tmp_path, DETACH_BEFORE_RECEIVE), size, count]
     assert run_ranks(command, rank_count, group_size) == ["done\n"] * rank_count
+
+
+def test_cycle_of_nonblocking_flushes_ends(tmp_path):
+    command = [compile_source(tmp_path, DETACH_BEFORE_RECEIVE), 20 * MIB, 3, "iflush"]
+    assert run_ranks(command, 3, 2) == ["done\n"] * 3
+
+
+def test_nonblocking_flush_waits_for_no_later_message(tmp_path):
+    run_ranks([compile_source(tmp_path, SEND_AFTER_FLUSH)], 3, working_directory=tmp_path)
 
 
 def test_many_small_orphans_do_not_delay_the_release_of_large_copies(tmp_path):

@@ -9,6 +9,7 @@ import pytest
 from tests.data_plane.harness import RankError, run_ranks
 from tests.mpi.harness import (
     MPICH_4,
+    MPICH_5,
     OPEN_MPI_5,
     PROGRAMS,
     build_program,
@@ -267,6 +268,57 @@ def test_cxx_bindings(library, tmp_path):
         MPI::COMM_WORLD.Dup().Allreduce(MPI::IN_PLACE, &total, 1, MPI::INT, MPI::SUM);
         printf("%d", total)"""
     assert run_ranks([build_cxx_program(library, tmp_path, statements)], 2) == ["42"] * 2
+
+
+@use_libraries(MPICH_4)
+def test_cxx_operations(library, tmp_path):
+    statements = """MPI::Op operation;
+        operation.Init([](const void *left, void *right, int count, const MPI::Datatype &type) {
+            *(int *)right += *(int *)left * count * type.Get_size();
+        }, false);
+        int total = 2;
+        MPI::COMM_WORLD.Allreduce(MPI::IN_PLACE, &total, 1, MPI::INT, operation);
+        operation.Free();
+        printf("%d", total)"""
+    assert run_ranks([build_cxx_program(library, tmp_path, statements)], 2) == ["10"] * 2
+
+
+@use_libraries(MPICH_5, OPEN_MPI_5)
+def test_cxx_operations_of_earlier_versions(library, tmp_path):
+    """These are the calls of `MPI::Op::Init` in Open MPI 4, and in MPICH before 4.3."""
+    source = tmp_path / "model.c"
+    source.write_text("""#include <dlfcn.h>
+        #include <mpi.h>
+        #include <stdio.h>
+        #ifdef OPEN_MPI
+        static void proxy(int *left, int *right, int *count, MPI_Datatype *type, int (*get)(void)) {
+            *right += *left * get() * (*count == 1 && *type == MPI_INT);
+        }
+        #define CREATE(get, name) MPI_Op_create((void *)proxy, 1, &name); set_cxx(name, get)
+        #define SYMBOL "ompi_op_set_cxx_callback"
+        #else
+        static void proxy(int *left, int *right, int count, MPI_Datatype type, int (*get)(void)) {
+            *right += *left * get() * (count == 1 && type == MPI_INT);
+        }
+        #define CREATE(get, name) MPI_Op_create((void *)get, 1, &name); set_cxx(name, proxy)
+        #define SYMBOL "MPII_Op_set_cxx"
+        #endif
+        static int get_ten(void) { return 10; }
+        static int get_hundred(void) { return 100; }
+        int main(void) {
+            void (*set_cxx)(MPI_Op, void *) = dlsym(dlopen(0, RTLD_LAZY), SYMBOL);
+            int left = 1, right = 0;
+            MPI_Op operation;
+            MPI_Init(0, 0);
+            for (int index = 0; index < 5; index++) {
+                CREATE((index % 2 ? get_ten : get_hundred), operation);
+                MPI_Reduce_local(&left, &right, 1, MPI_INT, operation);
+                MPI_Op_free(&operation);
+            }
+            printf("%d", right);
+            return MPI_Finalize();
+        }""")
+    assert run_ranks([build_program(library, source, tmp_path, "-ldl")], 1) == ["320"]
 
 
 @use_libraries(MPICH_4)

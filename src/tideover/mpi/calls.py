@@ -153,6 +153,9 @@ class Call(Protocol):
     def create_request(self, byte_count: int = 0) -> int:
         """Return the handle of a new request that is complete. Its status has `byte_count`."""
 
+    def start_buffer_flush(self, communicator: int) -> int:
+        """Return a request for the present buffered sends on that handle, or on any for 0."""
+
     def set_byte_count(self, handle: int, byte_count: int) -> None:
         """Set the count for the status of a nonblocking barrier."""
 

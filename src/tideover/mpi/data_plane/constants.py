@@ -48,7 +48,7 @@ FIRST_POLLING_ROUTE = PROBE_ROUTE
 # What a transfer request does. The numbers are stored.
 STANDARD_SEND, BUFFERED_SEND, SYNCHRONOUS_SEND, RECEIVE_MODE, MATCHED_MESSAGE = range(1, 6)
 # The `count` of the first is the size for its status. That of the second is 1 once it is complete.
-FINISHED_TRANSFER, GENERALIZED_REQUEST = 6, 7
+FINISHED_TRANSFER, GENERALIZED_REQUEST, BUFFER_FLUSH = 6, 7, 8
 
 # The variants of `HANDLER_ROUTE` besides 0, which `shortcuts.py` runs.
 COMMIT_SHORTCUT, FREE_SHORTCUT, TRANSLATION_SHORTCUT, PACKED_SIZE_SHORTCUT = range(1, 5)

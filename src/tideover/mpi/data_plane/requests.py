@@ -1,5 +1,6 @@
 """Creates, completes and releases requests. Every communication has one, also a blocking one."""
 
+from tideover.mpi.data_plane.buffered_sends import find_flushed_copy
 from tideover.mpi.data_plane.buffers import (
     READS,
     WRITES,
@@ -10,6 +11,7 @@ from tideover.mpi.data_plane.buffers import (
 from tideover.mpi.data_plane.cache import set_error
 from tideover.mpi.data_plane.client import FREE_ACTION, QUERY_ACTION, RequestCallbacks, Status
 from tideover.mpi.data_plane.constants import (
+    BUFFER_FLUSH,
     FINISHED_TRANSFER,
     FIRST_REQUEST,
     GENERALIZED_REQUEST,
@@ -110,7 +112,9 @@ def find_request(plane: Plane, handle: int) -> Request:
 def is_complete(request: Request) -> bool:
     if request.collective:
         return request.collective.operation.is_complete
-    if request.mode == GENERALIZED_REQUEST:
+    if request.mode >= GENERALIZED_REQUEST:
+        if request.mode == BUFFER_FLUSH:
+            return not find_flushed_copy(Plane(get_heap()), request)
         return request.count != 0
     if request.send and not request.send.is_complete:
         return False

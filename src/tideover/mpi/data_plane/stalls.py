@@ -15,6 +15,7 @@ Replies have the same words, and return on the probe's path. None of them counts
 """
 
 from tideover.mpi.data_plane import constants
+from tideover.mpi.data_plane.buffered_sends import find_flushed_copy
 from tideover.mpi.data_plane.cache import find_communicator
 from tideover.mpi.data_plane.client import Call
 from tideover.mpi.data_plane.control import withdraw_blocked_report
@@ -137,6 +138,8 @@ def _find_dependency(plane: Plane, call: Call, route: Route, dependency: _Depend
     else:
         request = look_up_handle(plane, call.request)
         dependency.is_uncertain = not request
+    if request and request.mode == constants.BUFFER_FLUSH:
+        request = find_flushed_copy(plane, request)
     if request:
         dependency.send, dependency.collective = request.send, request.collective
         receive = request.receive

@@ -126,7 +126,7 @@ def begin_transfer(plane: Plane, request: Request) -> None:
         request.receive = _post_receive(plane, context, source, request.tag, address, size)
     elif request.mode == BUFFERED_SEND:
         copy = create_request(plane, communicator)
-        copy.mode = BUFFERED_SEND
+        copy.mode, copy.count = BUFFERED_SEND, plane.synchronous_count
         address = stage_buffer(copy, address, count, datatype, READS | COPIES)
         begin_send(plane, copy, address, size, request.peer, request.tag)
         request.send_number = copy.send_number

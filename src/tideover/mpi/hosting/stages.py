@@ -13,7 +13,12 @@ from typing import TypeVar
 
 from tideover.mpi.calls import Callback, Invoke, Scratch
 from tideover.mpi.data_plane import client
-from tideover.mpi.data_plane.constants import FINISHED_TRANSFER, FIRST_REQUEST, MAX_ARGUMENT_COUNT
+from tideover.mpi.data_plane.constants import (
+    BUFFER_FLUSH,
+    FINISHED_TRANSFER,
+    FIRST_REQUEST,
+    MAX_ARGUMENT_COUNT,
+)
 from tideover.mpi.data_plane.handlers import CALL_SIZE, CALLBACK_ARGUMENT_COUNT, CONTINUATION_SIZE
 from tideover.mpi.data_plane.requests import create_request
 from tideover.mpi.data_plane.state import Communicator, Plane
@@ -117,6 +122,13 @@ class Stage:
         handle: int = create_request(self._plane, Communicator(0)).handle
         self.set_byte_count(handle, byte_count)
         return handle
+
+    def start_buffer_flush(self, communicator: int) -> int:
+        request = create_request(self._plane, Communicator(0))
+        self._plane.synchronous_count += 1
+        request.mode, request.count = BUFFER_FLUSH, self._plane.synchronous_count
+        request.tag = communicator
+        return request.handle
 
     def set_byte_count(self, handle: int, byte_count: int) -> None:
         request = self._plane.requests[handle - FIRST_REQUEST]

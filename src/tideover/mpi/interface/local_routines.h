@@ -71,3 +71,39 @@ static double read_clock(void) {
 static double start_seconds;
 
 __attribute__((constructor)) static void record_start_time(void) { start_seconds = read_clock(); }
+
+/* An operation of MPI::Op::Init. The C++ library's `proxy` calls the program's function, which it
+   finds through `argument`. A request may outlive the operation, so this is never freed. */
+typedef struct { void (*proxy)(void *, void *, int64_t, int64_t, void *), *argument; } CxxOperation;
+
+HELPER void run_cxx_operation(CxxOperation *operation, void *input, void *output, int64_t count, int64_t datatype) {
+    int64_t handle = export_handle(0, KIND_TYPE, datatype);
+    if (IS_OPEN_MPI) operation->proxy(input, output, (int64_t)&count, (int64_t)&handle, operation->argument);
+    else operation->proxy(input, output, count, handle, operation->argument);
+}
+
+HELPER CxxOperation *create_cxx_operation(void *proxy, void *argument) {
+    CxxOperation *operation = malloc(sizeof *operation);
+    if (!operation) abort();
+    *operation = (CxxOperation){proxy, argument};
+    return operation;
+}
+
+#if IS_OPEN_MPI
+EXPORT void ompi_op_set_cxx_callback(Handle handle, void *function) {
+    CxxOperation *operation = create_cxx_operation(NULL, function);
+    CALL("Replace_operation_function", C_BINDING, import_handle(0, KIND_OP, handle), (int64_t)operation, (int64_t)run_cxx_operation, (int64_t)&operation->proxy);
+}
+#elif IS_MPICH
+/* The prefix differs between the versions of MPICH, and 4.3 calls MPIX_Op_create_x instead. */
+EXPORT void MPII_Op_set_cxx(Handle handle, void *proxy) {
+    CxxOperation *operation = create_cxx_operation(proxy, NULL);
+    CALL("Replace_operation_function", C_BINDING, handle, (int64_t)operation, (int64_t)run_cxx_operation, (int64_t)&operation->argument);
+}
+ALIAS(MPII_Op_set_cxx, MPIR_Op_set_cxx)
+
+EXPORT int MPIX_Op_create_x(void *proxy, void *destructor, int is_commutative, void *argument, Handle *handle) {
+    return CALL("Op_create", C_BINDING, (int64_t)create_cxx_operation(proxy, argument), is_commutative, (int64_t)handle, (int64_t)run_cxx_operation);
+}
+ALIAS(MPIX_Op_create_x, PMPIX_Op_create_x)
+#endif

@@ -113,10 +113,10 @@ def _define_functions(abi: Abi) -> Iterator[str]:
 def _define_cxx_imports(abi: Abi) -> Iterator[str]:
     """Define the private symbols that the real C++ library needs to load."""
     if abi is MPICH:  # The prefix differs between its versions.
-        names = "Keyval_set_proxy", "Op_set_cxx", "Errhandler_set_cxx"
+        names = "Keyval_set_proxy", "Errhandler_set_cxx"
         symbols = [f"{prefix}_{name}" for prefix in ("MPII", "MPIR") for name in names]
     elif abi is OPEN_MPI:
-        names = "attr_create_keyval", "errhandler_create", "op_set_cxx_callback"
+        names = "attr_create_keyval", "errhandler_create"
         symbols = [f"ompi_{name}" for name in (*names, "errhandler_invoke")]
         # MPI::Init writes to the first object, which has 1,024 bytes in Open MPI 4.
         yield """EXPORT int64_t ompi_mpi_errors_throw_exceptions[128], ompi_errcodes_intern[128],

@@ -343,6 +343,7 @@ _INTERNAL = {
     "Raise_code": "int",
     "Omit_barriers": "",
     "Refuse_call": "string",
+    "Replace_operation_function": "op pointer pointer >aint",
 }
 # local_routines.h has a function `run_NAME` for each, which takes the converted arguments.
 LOCAL_NAMES = frozenset(
@@ -445,7 +446,7 @@ _REFUSED_EXTENSION_SUFFIXES = {
     "Grequest_": "class_allocate class_create start",
     "": """Allreduce_enqueue* Irecv_enqueue* Isend_enqueue* Recv_enqueue* Send_enqueue* Wait_enqueue
         Waitall_enqueue File_create_errhandler_x Session_create_errhandler_x Win_create_errhandler_x
-        GPU_query_support Info_set_hex Op_create_x Request_is_complete Start_progress_thread
+        GPU_query_support Info_set_hex Request_is_complete Start_progress_thread
         Stop_progress_thread Type_iov Type_iov_len""",
 }
 

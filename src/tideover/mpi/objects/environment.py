@@ -100,6 +100,16 @@ def create_operation(context: Context, function: int, is_commutative: int, adapt
     return context.add_pooled_object("op", operation)
 
 
+@register_handler("Replace_operation_function")
+def replace_function(context: Context, operation: Operation, function: int, adapter: int) -> int:
+    """Return the former function. A C++ library turns a new operation into one of its own."""
+    context.pool.remove_entry(context.call, operation.handle)
+    context.call.invalidate(operation.handle)
+    former_function = operation.function
+    operation.function, operation.adapter = function, adapter
+    return former_function
+
+
 @register_handler("Op_commutative", is_cached=True)
 def is_commutative(context: Context, operation: Operation) -> bool:
     is_selection = operation.handle in (HANDLES["REPLACE"], HANDLES["NO_OP"])
@@ -152,4 +162,4 @@ def flush_buffer(context: Context, communicator: Communicator | None = None) -> 
 
 @register_handler("Buffer_iflush", "Comm_iflush_buffer")
 def start_buffer_flush(context: Context, communicator: Communicator | None = None) -> int:
-    return context.call.create_request()
+    return context.call.start_buffer_flush(communicator.handle if communicator else 0)
