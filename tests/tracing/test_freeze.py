@@ -71,7 +71,9 @@ def test_freeze_ends_if_the_steps_out_of_the_vdso_are_slower_than_the_clocks_tic
 
 
 def test_process_without_its_main_thread_asks_for_a_retry(driver):
+    """The tracer defers that exit, unless the thread may hold a robust mutex."""
     driver.start_expressions("threading.Thread(target=signal.pause).start()")
+    driver.evaluate("call_kernel(Call.SET_ROBUST_LIST, 8, 24)")
     driver.write_line("call_kernel(Call.EXIT, 0)")
     wait_until(lambda: has_ended(driver.list_ranks()[0]))
     with pytest.raises(RetryError, match=r"the main thread of process \d+ has exited"):

@@ -77,6 +77,7 @@ def _create_fixed_rules() -> dict[int, Rule]:
                 *(Case(1, Comparison.EQUAL, command, _OBSERVE) for command in duplications),
             ),
         ),
+        Call.EXIT: Rule(_OBSERVE, (RUNTIME_CODE_CASE,)),  # For `main_thread_exits`.
         Call.SOCKET: Rule(_OBSERVE, (Case(0, Comparison.EQUAL, socket.AF_UNIX, ALLOW),)),
         **dict.fromkeys(
             (Call.EPOLL_WAIT, Call.EPOLL_PWAIT),

@@ -21,6 +21,7 @@ from tideover.tracing.call_restarts import CallRestarts
 from tideover.tracing.fault_actions import FaultActions
 from tideover.tracing.injected_calls import AddedFilter
 from tideover.tracing.interruptible_calls import CreateThreadFilter, InterruptibleCalls
+from tideover.tracing.main_thread_exits import begin_exit, resume_exit
 from tideover.tracing.memory_locks import MemoryLocks
 from tideover.tracing.observed_calls import SENDING_CALLS, ObservedCalls
 from tideover.tracing.ptrace import Event, Request
@@ -413,12 +414,13 @@ class Tracer:
 
     def _handle_death(self, tid: int, status: int) -> None:
         self._run_exit_callbacks([tid])
-        is_process = tid in self._tracees and self._tracees[tid].pid == tid
+        pid = self._tracees[tid].pid if tid in self._tracees else 0
         if tid in self._root_pids:
             self._events.append(Exited(tid, status))
-        elif is_process and status == signal.SIGKILL and tid not in self._calls.killed_pids:
+        elif pid == tid and status == signal.SIGKILL and tid not in self._calls.killed_pids:
             self._events.append(Killed(tid))
         self._forget_thread(tid)
+        resume_exit(self._tracees, pid)
 
     def _run_exit_callbacks(self, pids: Iterable[int]) -> None:
         for pid in self._exit_callbacks.keys() & pids:
@@ -529,6 +531,10 @@ class Tracer:
         filter_data = ptrace.read_event_message(tid)
         if description := self._policy(tid, registers, filter_data):
             self._refuse_call(tracee, description)
+            return
+        if registers.call_number == Call.EXIT:
+            begin_exit(self._statuses, self._tracees, tracee, registers)
+            self._resume(tracee)
             return
         if self._interruptible.repeat_woken_call(tracee, registers, filter_data):
             self._resume(tracee)
