@@ -23,6 +23,6 @@ Without `--post` the shell replaces itself with the program.
 - A shell turns a segmentation fault into the exit code 139, which is an error and not a crash that is tried again. It passes the signal on.
 - The commands must not see the MPI library's variables: `from mpi4py import MPI` in a `--pre` script would have become rank 0.
 
-**Limits.** The commands are serial, and all nodes are held while they run. Their text is part of the job's identity, so a corrected `--post`
-needs `--fresh`; a syntax error is therefore refused at the start, and a failure leaves the run directory beside `output/`.
+**Limits.** The commands are serial, and all nodes are held while they run. Their text is part of the job's identity, and only that of `--post`
+[can be corrected](bugs/bug-kb-45-corrected-post.md). A syntax error is refused at the start, and a failure leaves the run directory beside `output/`.
 `--step-timeout` also applies to `--post`. OpenFOAM itself was not run.

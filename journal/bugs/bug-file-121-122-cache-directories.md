@@ -16,3 +16,4 @@
 A write through any other dot link still stops the job by name, and `--job-directory` permits it. Making its target private was the first fix, and each of its two forms fails.
 If the target's files are stored at the finish, a linked `~/.aws` puts credentials into the store (FILE-301). If they are not, results written through `~/.scratch` are discarded, and other nodes miss them (FILE-302).
 Only the link's name could tell the two apart. Presenting the link as a directory has the same choice, and also hides each write from the target's own path.
+It would also give a second path to an interpreter below a linked `~/.conda`, and to a launch directory below the target. Making the target a job directory is exact, but publishes credentials and caches in `output/`.

@@ -9,6 +9,6 @@
 - **Rejected:** Making the whole client global, since it would then hide the wrappers of later extensions. Defining `mpi_init` in the client, since it would hide a C plugin's function of that name.
 - **Open, KB-40:** Intel's compilers pass an operation's buffers by reference, and the others by value. `mpi_op_create_f08_` has the same name and arguments with all of them, so only a later array descriptor tells which applies.
   No argument suits both conventions, and a trial call would run the program's function on invented data.
-- **Limit, FIELD-6:** C++ callbacks are refused by name. Debian's Open MPI 4.1.4 was run by hand, and the test has a library with its imports.
+- **Limit, FIELD-6:** The C++ callbacks of keyvals and error handlers are refused by name, and so are exceptions. An operation of `MPI::Op::Init` works and keeps 16 bytes, and the destructor of `MPIX_Op_create_x` is never called. Debian's Open MPI 4.1.4 was run by hand, and the test has a library with its imports.
 - **Cost:** One test of a pointer for each Fortran call, and one for each buffer and status that is converted.
 - **Test:** `tests/mpi/test_symbols.py`

@@ -41,6 +41,20 @@ int main(int count, char **arguments) {
     pthread_exit("joined");
 }
 """
+DEADLOCK = r"""
+static void *run_model(void *argument) {
+    exit(MPI_Recv(NULL, 0, MPI_BYTE, 1 - rank, 0, WORLD, MPI_STATUS_IGNORE));
+}
+
+int main(void) {
+    int level;
+    pthread_t thread;
+    MPI_Init_thread(NULL, NULL, MPI_THREAD_MULTIPLE, &level);
+    MPI_Comm_rank(WORLD, &rank);
+    pthread_create(&thread, NULL, run_model, NULL);
+    pthread_exit(NULL);
+}
+"""
 
 
 @pytest.mark.parametrize("ending", ["return", "system call"])
@@ -61,3 +75,10 @@ def test_rank_without_its_main_thread_is_saved_and_restored(job, ending):
     job.gates.open_count = 1
     assert job.finish()["rollback_count"] == 2
     assert job.launcher.stdout == "joined 2 1\n" * 2
+
+
+def test_deadlock_is_named_after_the_main_thread_has_exited(job):
+    executable = compile_source(job.directory, DEADLOCK)
+    launcher = job.start("-n", 2, "--spares", 0, *gated.LONG_FAILURE_TIMEOUT, executable)
+    assert launcher.wait() == 1
+    assert "failed: deadlock" in launcher.stderr

@@ -230,7 +230,7 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         observed_seconds: Running time so far; with `sudden_loss_count`, the failure rate.
         upload_seconds: The last measured time to upload a whole checkpoint; 0 if unknown.
         run_index: How often the job was resumed after an outcome.
-        identity: Replaces that of record 0, if the program was corrected before it saved a step.
+        identity: Replaces that of record 0, if the program was corrected, or its `--post`.
         stop_request_index: The record of a request to stop that has no outcome yet.
         failure: A decided failure that has no outcome yet, or a permanent one.
         fault_counts: Those of the run's last coordinator that was evicted without a successor.

@@ -16,7 +16,7 @@ from tideover.tracing.injected_calls import inject_calls
 from tideover.tracing.statuses import StatusQueue
 from tideover.tracing.tracee import Tracee
 
-_PR_GET_TID_ADDRESS, _FUTEX_WAKE = 40, 1
+_PR_GET_TID_ADDRESS, _FUTEX_WAKE, _FUTEX_WAIT_PRIVATE = 40, 1, 128
 _ALL_SIGNALS = (1 << 64) - 1
 
 
@@ -27,7 +27,9 @@ def begin_exit(
     if tracee.tid != tracee.pid or not (others := _list_other_threads(tracees, tracee.pid)):
         return
     if tracee.is_exit_deferred:
-        tracee.replace_arguments(registers, (0,) * 5, Call.PPOLL)
+        address = registers.instruction_pointer & ~3  # No thread changes or wakes this word.
+        value = int.from_bytes(read_memory(tracee.tid, address, 4), "little")
+        tracee.replace_arguments(registers, (address, _FUTEX_WAIT_PRIVATE, value, 0), Call.FUTEX)
     elif not _has_robust_mutex(tracee.tid):  # Only a real exit hands it on.
         _notify_joining_thread(statuses, tracee, registers)
         ptrace.write_signal_mask(tracee.tid, _ALL_SIGNALS)
