@@ -67,6 +67,5 @@ The C library's failed connection to `nscd` would do that to the first output fi
 ## What remains
 
 - A sibling can also dequeue a signal that has a handler, as POSIX permits. Stops make that far more likely, so the tracer [passes most of them on](bugs/bug-rank-401-handler-in-another-thread.md).
-- The kernel restarts a relative sleep whose signal a sibling has taken, exactly. Unless that was a child's `SIGCHLD`, no stop may follow, and captures then wait for the end of that sleep.
 - `sendmmsg` has no remainder.
 - A Unix socket that a process with threads has created, and that only another process binds or connects, is not watched.

@@ -7,4 +7,12 @@ Found by an independent tester (a language model). 100 threads each started a ch
 - Not built: The preserved arguments do not identify the call (`sleep` and `poll(NULL, 0, t)` agree), and a stop in each timed `futex` would slow Python's threads down.
 - Test: `test_exit_of_a_child_leaves_no_sleep_that_delays_a_capture`
 - Cost: A stop for each thread of such a parent at each child's exit.
-- Remains: An ignored signal of a timer or of `kill`, or one from outside, can still have that effect. The job then stops by name.
+
+## Other ignored signals
+
+That of a timer or of `kill`, or one from outside, still had the effect.
+
+- Fix: Only `nanosleep`, `clock_nanosleep`, `poll` and `futex` continue that way, and their second argument nearly identifies them: 0 for `clock_nanosleep`, an operation of waiting for `futex`, and any other for `poll`.
+  The [second filter](../thread-filter.md) reports exactly the calls that break this rule, so the tracer has seen those. A capture identifies the others.
+- Cost: In a process with threads, two stops in a raw `nanosleep` (musl, Go), a `poll` with a timeout and 0, 9, 128, 137, 256, 265, 384 or 393 entries, and a timed `FUTEX_WAIT` that is not private. glibc's sleeps and timed waits, and the engine's, have none.
+- Test: `test_sleeps_that_the_kernel_has_restarted_are_saved`

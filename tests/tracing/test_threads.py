@@ -49,6 +49,11 @@ def test_exit_of_a_child_leaves_no_sleep_that_delays_a_capture(driver):
     assert driver.call("capture")
 
 
+def test_sleeps_that_the_kernel_has_restarted_are_saved(driver):
+    """RANK-403: a sibling has dequeued the ignored signal of a timer."""
+    assert count_wrong_rounds(driver, "restarted_sleeps.c", "", is_restored=True) == 0
+
+
 def test_only_a_process_with_threads_has_the_second_filter(driver):
     def count_filters():
         return int(read_status(driver.list_ranks()[0].pid)["Seccomp_filters"])

@@ -12,14 +12,17 @@ from tideover.sandbox.allowlist import THREAD_CLONE_CASE
 from tideover.sandbox.seccomp import ALLOW, RUNTIME_CODE_CASE, TRACE, Case, Comparison, Rule
 from tideover.support.address_space import get_first_runtime_descriptor
 from tideover.support.libc import PAGE_SIZE, Call
+from tideover.tracing import arch
 from tideover.tracing.injected_calls import AddedFilter
 from tideover.tracing.interruptible_calls import THREAD_FILTER_DATA
 from tideover.tracing.memory_locks import FLAG_CALLS, LOCK_FILTER_DATA, MAPPING_CALLS
 from tideover.tracing.transfers import FLAG_INDICES, READ_CALLS, WRITE_CALLS
+from tideover.tracing.waits import FUTEX_OPERATION_MASK, FUTEX_WAITS
 from tideover.tracing.watched_descriptors import CREATING_CALLS, REPLACING_CALLS, DescriptorKind
 
 _OBSERVE = TRACE + THREAD_FILTER_DATA
 _MAX_ATOMIC_RANDOM_BYTES = 256  # getrandom(2)
+_TIMER_ABSTIME = 1
 _OTHER_CALLS = (Call.COPY_FILE_RANGE, Call.SENDFILE, Call.SEMOP)
 
 
@@ -86,8 +89,26 @@ def _create_fixed_rules() -> dict[int, Rule]:
         Call.GETRANDOM: Rule(
             ALLOW, (Case(1, Comparison.AT_LEAST, _MAX_ATOMIC_RANDOM_BYTES + 1, _OBSERVE),)
         ),
+        **(_create_sleep_rules() if arch.REPORTS_INTERRUPTIONS else {}),
         # The data tells the tracer that the process has this filter.
         Call.CLONE: Rule(ALLOW, (THREAD_CLONE_CASE._replace(action=_OBSERVE),)),
+    }
+
+
+def _create_sleep_rules() -> dict[int, Rule]:
+    """Report the rare sleeps that `waits.identify_restarted_call` would mistake for another."""
+    is_zero = Case(1, Comparison.EQUAL, 0, ALLOW)
+    is_absolute = Case(1, Comparison.HAS_ANY_BIT, _TIMER_ABSTIME, ALLOW)
+    futex_cases = (
+        Case(1, Comparison.EQUAL, value, _OBSERVE, FUTEX_OPERATION_MASK) for value in FUTEX_WAITS
+    )
+    return {
+        Call.NANOSLEEP: Rule(_OBSERVE),
+        Call.CLOCK_NANOSLEEP: Rule(_OBSERVE, (is_zero, is_absolute)),
+        Call.POLL: Rule(ALLOW, (Case(2, Comparison.EQUAL, 0, ALLOW), *futex_cases)),
+        Call.FUTEX: Rule(
+            ALLOW, (Case(3, Comparison.EQUAL, 0, ALLOW), is_zero._replace(action=_OBSERVE))
+        ),
     }
 
 

@@ -12,7 +12,7 @@ from tideover.errors import ProgramError, RetryError
 from tideover.paging.library import read_library_code
 from tideover.support import libc, procfs
 from tideover.support.libc import PAGE_SIZE, Call
-from tideover.tracing import arch, ptrace
+from tideover.tracing import arch, ptrace, waits
 from tideover.tracing.alarms import Alarms
 from tideover.tracing.batch import (
     CONTROL_ADDRESSES,
@@ -83,7 +83,10 @@ class StoppedThread:
     def save_context(self) -> ThreadContext:
         wait = self._tracee.wait
         if wait is not None and self.registers.call_number == Call.RESTART_SYSCALL:
-            raise RetryError(f"thread {self.tid} is in a wait that the kernel has restarted")
+            if (number := waits.identify_restarted_call(self.registers)) is None:
+                raise RetryError(f"thread {self.tid} is in a wait that the kernel has restarted")
+            self.registers = self.registers._replace(call_number=number)
+            wait.deadline_ns = waits.find_deadline(self.process.pid, self.registers, True)
         registers = self.registers._asdict()
         return ThreadContext(
             instruction_pointer=registers.pop("instruction_pointer"),

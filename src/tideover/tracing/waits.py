@@ -10,6 +10,8 @@ from tideover.tracing.transfers import open_socket
 
 _TIME = struct.Struct("qq")  # struct timespec, or struct timeval
 _FUTEX_COMMAND_MASK, _FUTEX_WAIT = 0x7F, 0
+# The operations FUTEX_WAIT and FUTEX_WAIT_BITSET, and the mask that removes their two flags.
+FUTEX_WAITS, FUTEX_OPERATION_MASK = (_FUTEX_WAIT, 9), 0xFFFFFE7F
 
 # The index of the timeout, as an int of milliseconds or as the address of a struct timespec.
 _MILLISECOND_INDICES: dict[int, int] = {Call.POLL: 2, Call.EPOLL_WAIT: 3, Call.EPOLL_PWAIT: 3}
@@ -48,6 +50,18 @@ SOCKET_TIMEOUT_OPTIONS: dict[int, int] = {
 def get_scratch_address(registers: Registers) -> int:
     """Return the address of 256 bytes of the stack that a signal's frame could also overwrite."""
     return registers.stack_pointer - RED_ZONE_BYTES - 256 & ~15
+
+
+def identify_restarted_call(registers: Registers) -> int | None:
+    """Return the call that the kernel has continued as restart_syscall(2), without a stop.
+
+    Its arguments are intact, and the second one decides: `thread_filter` reports each call for
+    which it would not, so the tracer has seen that one. The filter tests only half of a pointer.
+    """
+    value, address = registers.arguments[1] & 0xFFFFFFFF, registers.arguments[3]
+    if not value:
+        return None if address and not address & 0xFFFFFFFF else Call.CLOCK_NANOSLEEP
+    return Call.FUTEX if value & FUTEX_OPERATION_MASK in FUTEX_WAITS else Call.POLL
 
 
 def find_deadline(pid: int, registers: Registers, has_started: bool) -> int | None:
