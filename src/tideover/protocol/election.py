@@ -21,6 +21,8 @@ from tideover.protocol.records import Leader, Outcome, Record
 ELECTION_READ_ID = "election"
 # After this many failure timeouts without its live coordinator, a node exits to be replaced.
 EXCLUSION_TIMEOUTS = 20
+# After this many, it reports why it has none. An election ends sooner.
+REPORT_TIMEOUTS = 3
 # The nodes of the groups from each of these indices on turn to the store one heartbeat later. A
 # new leader has usually reached them by then, so only a few nodes read the log and campaign.
 SUCCESSION_THRESHOLDS = (4, 16, 64, 256)
@@ -75,6 +77,7 @@ class Election:
         self._counting_delay_count = bisect.bisect(SUCCESSION_THRESHOLDS, counting_index)
         self._is_frequent_reader = counting_index < FREQUENT_READER_COUNT
         self._term_count = 0
+        self._is_wait_reported = False
         self.campaign_base: Record | None = None
 
     @property
@@ -166,6 +169,7 @@ class Election:
                     ELECTION_READ_ID, leader_ids, member_count=self._leader_member_count
                 )
             )
+        self._report_wait(now)
 
     def handle_store_read(self, event: events.StoreRead, now: float) -> None:
         """Follow the recorded leader, or campaign if it is dead or leads the smaller group."""
@@ -219,6 +223,22 @@ class Election:
             self.outcome = outcome
         self.learn(record.leader, now)
 
+    def _report_wait(self, now: float) -> None:
+        """Say once why this node has no coordinator. In a large job, only a few nodes do."""
+        timeout = REPORT_TIMEOUTS * self._parameters.failure_timeout_seconds
+        leader, is_new = self.leader, self._is_frequent_reader and not self._is_wait_reported
+        if leader is None or not is_new or now - self.heard_at < timeout:
+            return
+        prefix = f"this node cannot reach the coordinator {leader.node_id}"
+        if (self._is_reading or self._campaign) and now - self._read_at > timeout / 2:
+            message = f"{prefix}, and waits for the store, without which no other can be elected"
+        elif any(item.node_id == leader.node_id for item in self._heartbeats.list_alive()):
+            message = f"{prefix}, which runs: check the firewall and the route to {leader.address}"
+        else:
+            return
+        self._is_wait_reported = True
+        self._output.append(history.Problem(message=message))
+
     def _get_read_period_seconds(self) -> float:
         is_successor = self._has_had_leader and self.succession_index < FREQUENT_READER_COUNT
         if is_successor or self._is_frequent_reader:
@@ -256,6 +276,6 @@ class Election:
         return len(cut_off_ids | {self._node.node_id}) > member_count
 
     def _reset_timers(self, now: float) -> None:
-        self.heard_at = now
+        self.heard_at, self._is_wait_reported = now, False
         self._watched_since = None
         self._is_leader_gone, self._leader_member_count = False, None

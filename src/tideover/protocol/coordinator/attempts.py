@@ -5,7 +5,7 @@ journal/giving-up-by-progress.md.
 """
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -22,6 +22,7 @@ MAX_ATTEMPTS = 3
 MAX_ATTEMPTS_WITHOUT_COMMIT = 6
 # For each group. Reclaims spread over the groups, and a loss of many nodes counts once for each.
 MAX_LOSS_COUNT = 12
+_KILL_ADVICE = "Check whether the system kills the nodes for lack of memory or disk space"
 
 
 @dataclass(eq=False)
@@ -62,8 +63,10 @@ class Attempts:
         self._termination.end_job(Outcome("failed", f"giving up after {reason}: {message}"))
         return False
 
-    def count_losses(self, groups: Iterable[int], reason: str) -> None:
-        """Count that the nodes of `groups` are lost without a notice."""
+    def count_losses(self, groups: Sequence[int], reason: str, advice: str = _KILL_ADVICE) -> None:
+        """Count that the nodes of `groups`, if there are any, are lost without a notice."""
+        if not groups:
+            return
         state = self._reset_loss_counts(self._log.failed_attempts)
         counts = Counter(state.loss_counts) + Counter(groups)
         # If the loss revokes commits, every attempt makes them again.
@@ -76,8 +79,7 @@ class Attempts:
             rank = self._environment.parameters.list_ranks(group)[0]
             message = (
                 f"giving up after {count} nodes of group {group} (rank {rank}) were lost without "
-                f"a notice and with no new checkpoint: {reason}. Check whether the system kills "
-                "the nodes for lack of memory or disk space"
+                f"a notice and with no new checkpoint: {reason}. {advice}"
             )
             self._termination.end_job(Outcome("failed", message))
 
@@ -85,7 +87,7 @@ class Attempts:
         """Count the groups that the adopted plan lacks, after the loss of a coordinator."""
         state = self._reset_loss_counts(self._log.failed_attempts)
         groups = [group for group, route in enumerate(self._map.plan.routes) if route is None]
-        if groups and (state.is_unwarned or not state.loss_counts):
+        if state.is_unwarned or not state.loss_counts:
             self.count_losses(groups, "the coordinator stopped answering")
 
     def reset_passed_counts(self) -> None:

@@ -543,7 +543,8 @@ class Coordinator:
             self._departures.note_exit(member)
         if self._is_supervising():
             self._departures.note_loss(member)
-            if member.is_safe and (groups := self._map.list_groups(member)):
+            if member.is_safe:
+                groups = self._map.list_groups(member)
                 self._attempts.count_losses(groups, f"{member.node_id} is lost: {reason}")
             self._recovery.remove_node(member, reason)
 

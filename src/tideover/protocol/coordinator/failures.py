@@ -145,9 +145,11 @@ class Failures:
         evicted = max(
             (peer, member), key=lambda item: (counts[item.node_id], item.node_id != leader_id)
         )
-        self.evict_node(
-            evicted, f"the link between {member.node_id} and {peer.node_id} keeps failing"
-        )
+        reason = f"the link between {member.node_id} and {peer.node_id} keeps failing"
+        if self._termination.outcome is None:
+            advice = "Check that no firewall separates the nodes"
+            self._attempts.count_losses(self._map.list_groups(evicted), reason, advice)
+        self.evict_node(evicted, reason)
 
     def evict_node(self, member: Member, reason: str) -> None:
         """Replace the member's instances, and dismiss it once its bundles are saved."""

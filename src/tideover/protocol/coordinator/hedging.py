@@ -58,6 +58,7 @@ class Hedges:
     _are_all_late: bool = False
     _target_ids: dict[int, str] = field(default_factory=dict)
     _withdrawn_groups: set[int] = field(default_factory=set)
+    _uploaded_groups: set[int] = field(default_factory=set)  # The store is their hedge's target.
     _late_ids: dict[int, list[str]] = field(default_factory=dict)
     _first_attempt_counts: dict[int, int] = field(default_factory=dict)
     _links: _Links | None = None  # Of one round, whose work would otherwise be quadratic.
@@ -69,6 +70,7 @@ class Hedges:
             self._late_ids, self._median_bytes, self._are_all_late = {}, None, False
             self._attempt_count += 1
             self._withdrawn_groups.clear()
+            self._uploaded_groups.clear()
         self._links = None
         self._close_hedges(attempt, unsaved_groups)
         if attempt.captured_at is None or not unsaved_groups:
@@ -104,7 +106,7 @@ class Hedges:
             return []
         holders = (
             self._members.list_holders((attempt.checkpoint_id, group), None)
-            for group in self._target_ids
+            for group in (*self._target_ids, *sorted(self._uploaded_groups))
             if self._is_late(attempt, group, SLOW_TRANSFER_FACTOR)
         )
         return [members[0] for members in holders if len(members) == 1 and members[0].is_safe]
@@ -140,6 +142,7 @@ class Hedges:
         return self._environment.now - attempt.captured_at >= seconds
 
     def _close_hedges(self, attempt: Attempt, unsaved_groups: list[int]) -> None:
+        self._uploaded_groups.intersection_update(unsaved_groups)
         for group in sorted(self._target_ids.keys() - unsaved_groups):
             target_id = self._target_ids.pop(group)
             holders = self._members.list_holders((attempt.checkpoint_id, group), None)
@@ -156,6 +159,16 @@ class Hedges:
         if target_id is not None:
             self._target_ids[group] = target_id
             self._transfers.fetch(target_id, key, attempt.digests.get(group))
+        elif self._needs_store(attempt):
+            self._uploaded_groups.add(group)
+            self._transfers.upload(key, attempt.digests.get(group))
+
+    def _needs_store(self, attempt: Attempt) -> bool:
+        """Return whether the copies are very late, and no further node could take one."""
+        parameters = self._environment.parameters
+        seconds = self._environment.now - (attempt.captured_at or attempt.started_at)
+        is_late = self._loss_bound.is_waiting or seconds > LATE_SHARE * parameters.max_loss_seconds
+        return is_late and len(self._members.list_safe()) <= parameters.replica_count
 
     def _index_links(self) -> _Links:
         links, hedge_ids = (

@@ -251,15 +251,18 @@ class Precopy:
         if lag_seconds <= compute_caught_up_lag(costs.highest):
             return False
         seconds = now - start_time
+        max_seconds = MAX_SHADOW_TRANSFER_COUNT * costs.highest.transfer_seconds
         if seconds < self._get_settling_seconds() or self._environment.parameters.forces_shadows:
-            return not self._is_stuck(lag_seconds, first_lag_seconds)
+            is_overdue = seconds > max_seconds + costs.load_timeout_seconds
+            is_overdue &= seconds >= self._get_settling_seconds()
+            return not (is_overdue or self._is_stuck(lag_seconds, first_lag_seconds))
         highest_rate = ((1 + LAG_ERROR_SHARE) * first_lag_seconds - lag_seconds) / seconds
         slack_seconds = owner.slack_seconds - PRECOPY_SLACK_FACTOR * self._shared_switch_seconds
         lowest_lag_seconds = lag_seconds - highest_rate * slack_seconds
         return (
             highest_rate > MIN_GAIN_RATE
             and lowest_lag_seconds < compute_break_even_lag(costs.highest, first_lag_seconds)
-            and seconds < MAX_SHADOW_TRANSFER_COUNT * costs.highest.transfer_seconds
+            and seconds < max_seconds
         )
 
     def _is_stuck(self, lag_seconds: float, first_lag_seconds: float) -> bool:

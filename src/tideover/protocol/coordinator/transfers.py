@@ -302,6 +302,11 @@ class Transfers:
         if is_evacuated and (holders := self._members.list_holders(key, digest)):
             self._upload_urgently(key, holders)
 
+    def upload(self, key: BundleKey, digest: str | None) -> None:
+        """Have a holder upload a bundle that the ranks wait for."""
+        if holders := self._members.list_holders(key, digest):
+            self._upload_urgently(key, holders)
+
     def spread(self, key: BundleKey, digest: str) -> bool:
         """Copy a bundle whose holders share a pool to a partner in another. Return whether so."""
         holders = [item for item in self._members.list_holders(key, digest) if item.is_safe]
