@@ -5,9 +5,11 @@ tests/simulation/test_time_at_risk.py checks the bound itself, which a busy mach
 
 import socket
 import threading
-from contextlib import suppress
+from contextlib import ExitStack, closing, suppress
 
 from tests.harness.commands import wait_until
+from tests.harness.loopback_s3 import LoopbackServer, RemoteBucket
+from tests.harness.operations import start_file_server
 from tests.harness.proxy import TcpProxy
 from tests.harness.workload import LONG_TIMEOUT, Workload
 from tideover.protocol import history
@@ -61,23 +63,37 @@ def test_job_pauses_while_the_store_hangs(job):
     assert job.verify()["recomputed_step_count"] == 0
 
 
-def test_job_pauses_while_a_link_moves_no_piece(job):
+def test_job_pauses_while_neither_a_link_nor_the_store_moves_a_piece(job):
+    """KB-46: with only two nodes, the store takes the pieces as soon as it can."""
     job.workload = Workload(state_bytes=4_000_000, large_rank_factor=1)
-    proxy = GatedProxy()
-    try:
-        address = (f"--listen=127.0.0.1:{proxy.port}", "--advertise=127.0.0.2")
-        agents = [job.start_agent(*OPTIONS, "--nodes=2", "--node-id=slow", *address)]
-        agents.append(job.start_agent(*OPTIONS, "--nodes=2"))
+    server, proxies = RemoteBucket(start_file_server(job)), [GatedProxy(), GatedProxy()]
+    is_store_open = threading.Event()
+
+    def handle_request(request):
+        if request.method == "PUT" and "checkpoints/" in request.key:
+            is_store_open.wait()
+        return server.send_request(request)
+
+    with ExitStack() as stack:
+        job.store_location = stack.enter_context(closing(LoopbackServer(handle_request))).url
+        stack.callback(is_store_open.set)
+        is_store_open.set()
+        agents = []
+        for proxy in proxies:
+            stack.callback(proxy.close)
+            stack.callback(proxy.is_open.set)
+            address = (f"--listen=127.0.0.1:{proxy.port}", "--advertise=127.0.0.2")
+            agents.append(job.start_agent(*OPTIONS, "--nodes=2", *address))
         job.wait_for_commit()
-        proxy.is_open.clear()
+        for gate in (is_store_open, *(proxy.is_open for proxy in proxies)):
+            gate.clear()
         status = wait_for_pause(job, "are not yet on another node")
-        proxy.is_open.set()
+        is_store_open.set()
         job.wait_for_status(lambda item: item.committed_step > status.step)
+        for proxy in proxies:
+            proxy.is_open.set()
         job.release()
         assert [agent.wait() for agent in agents] == [0, 0]
-    finally:
-        proxy.is_open.set()
-        proxy.close()
-    assert any("--max-loss 6s" in entry.message for entry in job.read_events(history.Problem))
-    assert not job.read_events(history.RecoveryStarted)
-    job.check_history()
+        assert any("--max-loss 6s" in item.message for item in job.read_events(history.Problem))
+        assert not job.read_events(history.RecoveryStarted)
+        job.check_history()
