@@ -133,6 +133,20 @@ async def test_stale_server_takes_no_deleted_chunk_for_damage(job):
     assert not [item for item in job.events if isinstance(item, events.CommitsUnusable)]
 
 
+async def test_fallback_behind_the_horizon_still_repairs_a_chunk(job):
+    group, inode = await start_with_file(job)
+    await wait_for_uploads(job)
+    bundles = await commit_to_store(job)
+    await rewrite_file(job, inode, VERSIONS[1], VERSIONS[2], VERSIONS[3])
+    job.log.append(job.log.read_tail().with_revocation())
+    job.store.delete(get_only_chunk_key(job.store, VERSIONS[0]))
+    group = await job.restore(bundles)
+    read = asyncio.create_task(group.contents.read(inode, 0, FILE_BYTES))
+    await wait_until(lambda: read.done() or job.failures)
+    assert not job.failures
+    assert await read == VERSIONS[0]
+
+
 @pytest.mark.parametrize("knows_tables", [False, True])
 async def test_stale_publisher_takes_no_deleted_chunk_for_damage(job, monkeypatch, knows_tables):
     _, inode = await start_with_file(job)

@@ -49,6 +49,10 @@ class MemoryContents:
             if index * BLOCK_BYTES < size
         }
 
+    def list_blocks(self, inode, indices):
+        written = {index * BLOCK_BYTES >> 20 for index in self.blocks.get(inode, ())}
+        return [index for index in written if index in indices]
+
     def adopt_input(self, inode, path, size):
         with open(path, "rb") as file:
             self._store(inode, 0, file.read(size))

@@ -14,6 +14,7 @@ from tideover.archive.variables import Variable, list_variables
 from tideover.errors import ConfigurationError
 from tideover.store.output_access import apply_attributes
 from tideover.store.staging import sync_path
+from tideover.support.holes import write_sparse_file
 
 STAGING_DIRECTORY_NAME = ".incomplete"
 
@@ -82,7 +83,7 @@ def export_files(
         for index, (name, file) in enumerate(tree.files.items()):
             (path := staging_directory / name).parent.mkdir(parents=True, exist_ok=True)
             with path.open("xb") as target:
-                target.writelines(tree.read_file(file))
+                write_sparse_file(target, tree.read_file(file))
             apply_attributes(path, file.attributes)
             report_progress(f"exported {index + 1} of {len(tree.files)} files")
 

@@ -18,6 +18,7 @@ import msgspec
 from tideover.filesystem.concurrency import KeyedMutexes, gather_results
 from tideover.filesystem.context import ServerContext
 from tideover.filesystem.directories import Directories
+from tideover.filesystem.holes import Holes
 from tideover.filesystem.inodes import Inodes
 from tideover.filesystem.manifest import open_stripe_table
 from tideover.filesystem.namespace import refuse_write
@@ -74,6 +75,7 @@ class FileData:
         self._context, self._inodes, self._directories = context, inodes, directories
         self._caches, self._call, self._group = caches, context.peers.call, context.placement.group
         self._stripes = open_stripe_table(context.tables)
+        self._holes = Holes(context, inodes, self._stripes)
         self._size_mutexes = KeyedMutexes()
         self.read_leases, self.write_leases = ReadLeases(context), WriteLeases(context, inodes)
         caches.recall_leases = self._recall_leases
@@ -231,6 +233,14 @@ class FileData:
         if is_private(inode) and needs_mtime and session and session.has_mapping:
             await self._context.device.invalidate_pages(inode, 0, 0)
         return await self._call(home, self.read_attributes, inode, needs_mtime)
+
+    async def find_offset(self, inode: int, offset: int, *, is_data: bool) -> int:
+        """Answer SEEK_DATA, or else SEEK_HOLE. No written byte is in a reported hole."""
+        home, session = self._context.placement.get_home(inode), self._context.kernel[inode].session
+        if is_private(inode) and session and session.is_writable:
+            await self._context.device.invalidate_pages(inode, 0, 0)  # It is never registered.
+        await self._call(home, self.read_attributes, inode, True)
+        return await self._call(home, self._holes.find_offset, inode, offset, is_data)
 
     async def set_attributes(self, inode: int, change: AttributeChange) -> Attributes:
         home, session = self._context.placement.get_home(inode), self._context.kernel[inode].session
@@ -420,7 +430,7 @@ class FileData:
             await self._directories.collect_leases(inode)
         elif needs_mtime and self._caches.has_had_session(inode):
             await self._caches.flush_mappings(inode, None)
-        return self._inodes.records[inode].get_attributes(inode)
+        return self._inodes.get_attributes(inode)
 
     @remote
     async def change_attributes(
@@ -440,7 +450,7 @@ class FileData:
                 record.atime_ns = record.ctime_ns if change.atime_ns == NOW else change.atime_ns
             if change.mtime_ns is not None:
                 record.mtime_ns = record.ctime_ns if change.mtime_ns == NOW else change.mtime_ns
-        return self._inodes.records[inode].get_attributes(inode)
+        return self._inodes.get_attributes(inode)
 
     async def delete_file(self, inode: int) -> None:
         groups = self._list_content_groups(inode)
@@ -470,6 +480,7 @@ class FileData:
                 raise_errno(errno.EFBIG)
             record = self._inodes.change_record(inode, is_modified=True)
             record.size, record.input_size = size, min(record.input_size, size)
+            record.allocated_size = min(max(record.allocated_size, change.minimum_size or 0), size)
             if size < old_size:
                 self._caches.mark_written(inode, writer)
                 groups = self._list_content_groups(inode)

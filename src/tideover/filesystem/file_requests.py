@@ -61,6 +61,7 @@ class FileRequests:
             Opcode.READ: self._handle_read,
             Opcode.WRITE: self._handle_write,
             Opcode.FALLOCATE: self._handle_fallocate,
+            Opcode.LSEEK: self._handle_lseek,
             Opcode.FLUSH: self._handle_flush,
             Opcode.RELEASE: self._handle_release,
             Opcode.OPENDIR: self._handle_opendir,
@@ -239,6 +240,12 @@ class FileRequests:
             await self.data.set_attributes(request.inode, change)
             self._record_size(request.inode, offset + size)
         return b""
+
+    async def _handle_lseek(self, request: Request) -> bytes:
+        """The kernel sends only SEEK_DATA and SEEK_HOLE."""
+        offset, whence = fuse.LSEEK_IN.unpack_from(request.body)
+        is_data = whence == os.SEEK_DATA
+        return fuse.UINT64.pack(await self.data.find_offset(request.inode, offset, is_data=is_data))
 
     def _handle_flush(self, request: Request) -> bytes | Coroutine[Any, Any, bytes]:
         _, owner = fuse.FLUSH_IN.unpack_from(request.body)

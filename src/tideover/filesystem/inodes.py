@@ -24,6 +24,7 @@ class Inodes:
     """
 
     recall_writes: Callable[[int], Awaitable[None]]
+    count_hole_bytes: Callable[[int, Inode], int]
 
     def __init__(self, context: ServerContext) -> None:
         self._context = context
@@ -36,6 +37,10 @@ class Inodes:
 
     def get_record(self, inode: int) -> Inode:
         return self.records[inode] if inode in self.records else raise_errno(errno.ESTALE)
+
+    def get_attributes(self, inode: int) -> Attributes:
+        record = self.records[inode]
+        return record.get_attributes(inode, self.count_hole_bytes(inode, record))
 
     def change_record(self, inode: int, *, is_modified: bool = False) -> Inode:
         """Return the record with a new ctime. If `is_modified`, the mtime is new too."""
@@ -180,7 +185,7 @@ class Inodes:
             return None
         if group not in record.holders:
             self.records.modify(inode).holders += (group,)
-        return record.get_attributes(inode)
+        return self.get_attributes(inode)
 
     @remote
     async def replace_name(self, inode: int, old: Name | None, new: Name | None) -> Attributes:
@@ -196,7 +201,7 @@ class Inodes:
         if not record.names:
             self.orphans.add(inode)
             self.has_new_orphan.set()
-        return record.get_attributes(inode)
+        return self.get_attributes(inode)
 
     @remote
     async def has_names(self, inode: int, names: tuple[Name, ...]) -> bool:

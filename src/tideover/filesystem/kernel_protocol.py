@@ -49,6 +49,7 @@ class Opcode(enum.IntEnum):
     BATCH_FORGET = 42
     FALLOCATE = 43
     RENAME2 = 45
+    LSEEK = 46
 
 
 class InitFlag(enum.IntFlag):
@@ -90,6 +91,7 @@ LK_OUT = struct.Struct("<QQII")
 IOCTL_IN = struct.Struct("<Q4xII12x")  # fh, cmd, the lower half of arg
 IOCTL_OUT = bytes(16)
 FALLOCATE_IN = struct.Struct("<8xQQI")
+LSEEK_IN = struct.Struct("<8xqI")  # offset, whence
 XATTR_HEADER = struct.Struct("<II")  # size, and the flags of a SETXATTR
 FORGET_ONE = struct.Struct("<QQ")
 STATFS_OUT = struct.Struct("<5Q3I28x")
@@ -113,7 +115,7 @@ def _pack_attributes(attributes: Attributes) -> bytes:
     return _ATTRIBUTES.pack(
         attributes.inode,
         attributes.size,
-        -(-attributes.size // 512),
+        -((attributes.hole_bytes - attributes.size) // 512),
         *(time_ns // 10**9 for time_ns in times),
         *(time_ns % 10**9 for time_ns in times),
         attributes.mode,

@@ -86,6 +86,7 @@ class Attributes(msgspec.Struct, frozen=True, array_like=True, gc=False):
     host_path: bytes | None = None
     link_target: bytes = b""
     is_read_only: bool = False
+    hole_bytes: int = 0
 
 
 class Inode(msgspec.Struct, array_like=True, gc=False):
@@ -107,8 +108,9 @@ class Inode(msgspec.Struct, array_like=True, gc=False):
     is_read_only: bool = False
     is_anchor: bool = False  # A directory that is fixed at `host_path`.
     extended_attributes: ExtendedAttributes = ()
+    allocated_size: int = 0  # The prefix that `fallocate` has covered.
 
-    def get_attributes(self, inode: int) -> Attributes:
+    def get_attributes(self, inode: int, hole_bytes: int = 0) -> Attributes:
         return Attributes(
             inode,
             self.mode,
@@ -120,4 +122,5 @@ class Inode(msgspec.Struct, array_like=True, gc=False):
             None if self.is_forwarded else self.host_path,
             self.link_target,
             self.is_read_only,
+            hole_bytes,
         )

@@ -55,6 +55,7 @@ from tideover.store.staging import (
     sync_path,
     translate_os_errors,
 )
+from tideover.support.holes import can_be_hole
 from tideover.support.libc import read_birth_time
 
 _READ_SIZE = 4 << 20
@@ -547,7 +548,10 @@ class DirectoryStore(Store):
         # The staged file exists before the guard runs, so any later fence finds it.
         with self.create_staged_file(name=staged_name) as staged_file:
             for part in parts:
-                staged_file.write_through(part)
+                if attributes is not None and can_be_hole(part):
+                    staged_file.skip_bytes(len(part))
+                else:
+                    staged_file.write_through(part)
             staged_file.sync_and_close()
             if guard is not None and not guard():
                 return False

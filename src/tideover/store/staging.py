@@ -2,6 +2,7 @@
 
 import errno
 import fcntl
+import itertools
 import os
 import shutil
 import time
@@ -16,6 +17,7 @@ import xxhash
 from tideover.errors import StoreError
 from tideover.store.base import Bytes, RejectedRequestError, StoreFullError
 from tideover.store.keys import STAGING_DIRECTORY_NAME
+from tideover.support.holes import can_be_hole
 from tideover.support.libc import PAGE_SIZE, get_address
 
 MIN_DIRECT_BYTES = 1 << 20
@@ -105,7 +107,7 @@ class StagedFile:
     def __init__(self, path: Path, offset: int | None = None) -> None:
         """Create the file or, if `offset` is given, open the existing one to write there."""
         self.path = path
-        self._offset = offset or 0
+        self._offset, self._is_new = offset or 0, offset is None
         flags = os.O_WRONLY | (os.O_CREAT | os.O_EXCL if offset is None else 0)
         with translate_os_errors("open", path):
             self._descriptor: int | None = os.open(path, flags, FILE_MODE)
@@ -126,10 +128,21 @@ class StagedFile:
                 view = view[byte_count:]
 
     def write_all(self, parts: list[bytes]) -> None:
-        """Append `parts`. If they are small, that is one call."""
-        is_small = sum(map(len, parts)) < len(parts) * MIN_DIRECT_BYTES // 16
-        for data in [b"".join(parts)] if is_small else parts:
-            self.write(data)
+        """Append `parts`, and leave holes for zeros. If they are small, that is one call."""
+        for is_hole, group in itertools.groupby(parts, can_be_hole):
+            byte_count = sum(map(len, items := list(group)))
+            if is_hole:
+                self.skip_bytes(byte_count)
+                continue
+            is_small = byte_count < len(items) * MIN_DIRECT_BYTES // 16
+            for data in [b"".join(items)] if is_small else items:
+                self.write(data)
+
+    def skip_bytes(self, byte_count: int) -> None:
+        """Append a hole."""
+        self._offset += byte_count
+        if self._is_new:  # Otherwise the file has its final size, and other writers.
+            self.set_size(self._offset)
 
     def write_through(self, data: Bytes) -> None:
         """Append `data`. If it is large and page-aligned, wait until the device or server has it.

@@ -63,6 +63,7 @@ class FileService:
         self._load_result: asyncio.Future[Result | None] | None = None
         self._generation: Epoch | None = None
         self._chunk_epoch = NO_EPOCH
+        self._unchanged_id = ""  # The loaded checkpoint, until the ranks go on from it.
         self._is_held = self._is_stopping = False
         self._waited_at: dict[WaitCause, float] = {}
         self._locks_refused_at = -math.inf
@@ -93,6 +94,7 @@ class FileService:
     def load(self, piece: tuple[Buffer, int] | None, checkpoint_id: str = "") -> None:
         """`piece` is the files' piece of `checkpoint_id`, and is read until `wait_until_ready`."""
         assert self._link is not None
+        self._unchanged_id = checkpoint_id
         self._raise_epoch(parse_epoch(checkpoint_id) if piece else self._plan.header.epoch)
         if piece is None:
             self._load_result = self._link.call(messages.Load())
@@ -112,7 +114,7 @@ class FileService:
     def attach(self, generation: Epoch) -> None:
         """Start a generation with no connection."""
         self._close_connections(range(self._settings.group_count))
-        self._generation = generation
+        self._generation, self._unchanged_id = generation, ""
         self._raise_epoch(max(generation, self._plan.header.epoch))
         self._send(messages.Attach(generation))
 
@@ -303,9 +305,13 @@ class FileService:
             return False
         context, log = self._context, CommitLog(self._context.store)
         horizon = await context.call_store(read_horizon, context.store, context.job_id, log)
-        return decode_epoch(origin) < horizon and (
-            self._chunk_epoch < horizon or not (await self.find_chunk(chunk_id)).is_referenced
-        )
+        if decode_epoch(origin) >= horizon:
+            return False
+        if self._unchanged_id:  # After a revocation, the job loads a commit before the horizon.
+            tail = await context.call_store(log.read_tail)
+            commits = tail.commits if tail else ()
+            return all(item.checkpoint_id != self._unchanged_id for item in commits)
+        return self._chunk_epoch < horizon or not (await self.find_chunk(chunk_id)).is_referenced
 
     async def _replace_chunk(self, error: DamagedChunkError) -> bytes | None:
         """A shadow writes nothing to the store, and no rollback computes an input's chunk again."""

@@ -250,6 +250,13 @@ class ContentStore:
             else:
                 self._store_block(key, ())
 
+    def list_blocks(self, inode: int, indices: range) -> list[int]:
+        """Return those of `indices` whose blocks have been written."""
+        written = self._block_indices.get(inode, ())
+        if len(written) < len(indices):
+            return [index for index in written if index in indices]
+        return [index for index in indices if index in written]
+
     def adopt_input(self, inode: int, path: bytes, size: int) -> None:
         """Let the first `size` bytes of `inode` read as the host's file `path`."""
         self._bases[inode] = InputBase(path, size)
