@@ -2,21 +2,23 @@
 
 import pytest
 
-from tests.known_issues.support import run_storage_job
+from tests.known_issues.support import MIB, run_storage_job
 from tideover.filesystem.publication.output_tree import FileContents
-from tideover.filesystem.tables import TableSet
 
 
-@pytest.mark.xfail(strict=True, reason="EXT-9: a merge or a decode grows with the job's output")
-def test_segments_of_the_file_tables_have_a_bounded_size():
-    """Each row stands for 1 MiB of output. A cut merges, and a takeover decodes, whole segments."""
-    tables, largest_sizes = TableSet(), []
-    blocks = tables.open_table("blocks", int, bytes)
-    for first_index in range(0, 400_000, 25_000):
-        for index in range(first_index, first_index + 25_000):
-            blocks[index] = index.to_bytes(32)
-        largest_sizes.append(max(map(len, tables.save())))
-    assert largest_sizes[-1] < 2 * largest_sizes[3]
+@pytest.mark.xfail(strict=True, reason="EXT-9: a takeover decodes the rows of all output")
+def test_load_does_not_decode_the_rows_of_unused_files(tmp_path):
+    """Each row stands for 1 MiB of output, and stays in the server's memory."""
+    block_count = 1000
+
+    async def count_decoded_rows(job):
+        group = await job.start()
+        for index in range(block_count):
+            await group.contents.write(1, index * MIB, b"1")
+        group = await job.restore(await job.take_checkpoint())
+        return len(group.contents._blocks._rows)
+
+    assert run_storage_job(tmp_path, count_decoded_rows) < block_count // 2
 
 
 @pytest.mark.xfail(strict=True, reason="KB-53: at the finish each node decodes all names")

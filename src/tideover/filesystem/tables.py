@@ -1,10 +1,12 @@
 """Dictionaries whose snapshots cost what has changed.
 
 A snapshot is a list of immutable segments, oldest first. A segment has the rows that changed since
-the previous one. Segments of similar size are merged, so their count is logarithmic.
+the previous one. Segments of similar size are merged up to a limit, so that a growing
+table makes no merge and no decode longer. All are merged once most of their rows are obsolete.
 """
 
-from collections.abc import Iterable, Iterator, MutableMapping
+import itertools
+from collections.abc import ItemsView, Iterable, Iterator, MutableMapping, ValuesView
 from typing import Any, TypeVar
 
 import msgspec
@@ -15,6 +17,8 @@ Key = TypeVar("Key")
 Value = TypeVar("Value")
 
 FORMAT_VERSION = 3
+# Rows are encoded already, so their count, and not their size, decides the time of a merge.
+MAX_SEGMENT_ROW_COUNT = 1 << 17
 _Rows = dict[bytes, bytes | None]  # Encoded keys and values. None is a deleted row.
 
 
@@ -53,6 +57,12 @@ class Table(MutableMapping[Key, Value]):
     def __len__(self) -> int:
         return len(self._rows)
 
+    def items(self) -> ItemsView[Key, Value]:
+        return self._rows.items()
+
+    def values(self) -> ValuesView[Value]:
+        return self._rows.values()
+
     def modify(self, key: Key) -> Value:
         """Return the value of `key`, which the caller changes before it next awaits."""
         value = self._rows[key]
@@ -79,6 +89,7 @@ class TableSet:
         self._segments = list(segments)
         self._tables: dict[str, Table[Any, Any]] = {}
         self._loaded = [_decode_segment(segment) for segment in self._segments]
+        self._row_counts = list(map(_count_rows, self._loaded))  # Those of each segment.
 
     def open_table(self, name: str, key_type: Any, value_type: Any) -> Table[Any, Any]:
         """Return the table `name` with its saved rows. Raise `CorruptDataError` for a bad row."""
@@ -96,10 +107,41 @@ class TableSet:
         changes = {name: table._take_changes() for name, table in self._tables.items()}
         segments = self._segments
         if any(changes.values()) or not segments:
-            segments.append(_encode_segment(changes))
+            self._append_rows(changes)
         while len(segments) > 1 and len(segments[-2]) <= 2 * len(segments[-1]):
-            segments[-2:] = [_merge_segments(*segments[-2:], is_oldest=len(segments) == 2)]
+            if sum(self._row_counts[-2:]) > MAX_SEGMENT_ROW_COUNT:
+                break
+            self._merge_segments(len(segments) - 2)
+        # No table has taken the rows that are still in `_loaded`.
+        needed_count = sum(map(len, self._tables.values())) + sum(map(_count_rows, self._loaded))
+        if sum(self._row_counts) > max(2 * needed_count, MAX_SEGMENT_ROW_COUNT):
+            self._merge_segments(0)
         return list(segments)
+
+    def _append_rows(self, tables: dict[str, _Rows]) -> None:
+        if (row_count := _count_rows(tables)) <= MAX_SEGMENT_ROW_COUNT:
+            self._segments.append(_encode_segment(tables))
+            self._row_counts.append(row_count)
+            return
+        for name, rows in tables.items():
+            items = iter(rows.items())
+            while part := dict(itertools.islice(items, MAX_SEGMENT_ROW_COUNT)):
+                self._append_rows({name: part})
+
+    def _merge_segments(self, start: int) -> None:
+        """Replace the segments from the index `start` on."""
+        tables: dict[str, _Rows] = {}
+        for segment in self._segments[start:]:
+            for name, changes in _decode_segment(segment).items():
+                tables.setdefault(name, {}).update(changes)
+        for name, rows in tables.items() if start == 0 else ():
+            tables[name] = {key: value for key, value in rows.items() if value is not None}
+        del self._segments[start:], self._row_counts[start:]
+        self._append_rows(tables)
+
+
+def _count_rows(tables: dict[str, _Rows]) -> int:
+    return sum(map(len, tables.values()))
 
 
 def _encode_segment(tables: dict[str, _Rows]) -> bytes:
@@ -116,13 +158,3 @@ def _decode_segment(data: bytes) -> dict[str, _Rows]:
             f"the file tables have version {segment.version}, expected {FORMAT_VERSION}"
         )
     return segment.tables
-
-
-def _merge_segments(older: bytes, newer: bytes, *, is_oldest: bool) -> bytes:
-    tables = _decode_segment(older)
-    for name, changes in _decode_segment(newer).items():
-        rows = tables.get(name, {}) | changes
-        if is_oldest:
-            rows = {key: value for key, value in rows.items() if value is not None}
-        tables[name] = rows
-    return _encode_segment(tables)

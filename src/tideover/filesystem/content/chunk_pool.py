@@ -9,6 +9,7 @@ import contextlib
 import itertools
 import time
 from collections import Counter
+from collections.abc import Iterable
 from typing import NamedTuple, Protocol
 
 from tideover.errors import CorruptDataError
@@ -106,6 +107,12 @@ class ChunkPool:
     def retain(self, digest: bytes) -> None:
         self._reference_counts[digest] += 1
         self._ids[get_digest(digest)] = digest
+
+    def retain_all(self, digests: Iterable[bytes]) -> None:
+        self._reference_counts.update(digests)
+        self._ids = dict(
+            zip(map(get_digest, self._reference_counts), self._reference_counts, strict=True)
+        )
 
     def release(self, digest: bytes) -> None:
         self._reference_counts[digest] -= 1

@@ -82,10 +82,9 @@ class ContentStore:
         self._tables = TableSet(segments)
         self._blocks = open_block_table(self._tables)
         self._bases = open_base_table(self._tables)
-        for (inode, index), block in self._blocks.items():
+        for inode, index in self._blocks:
             self._block_indices[inode].add(index)
-            for extent in block:
-                self._pool.retain(extent.source)
+        self._pool.retain_all(extent.source for block in self._blocks.values() for extent in block)
 
     async def read(self, inode: int, offset: int, size: int) -> bytes:
         """Return exactly `size` bytes, as they were at the call. A hole reads as zeros."""
