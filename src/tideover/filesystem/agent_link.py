@@ -5,7 +5,6 @@ import functools
 import itertools
 import mmap
 import os
-import shutil
 import socket
 from collections.abc import Callable
 from typing import Protocol
@@ -26,6 +25,7 @@ from tideover.filesystem.settings import FileServerSettings
 from tideover.filesystem.waits import Waits
 from tideover.protocol.identifiers import Epoch
 from tideover.support.async_channel import AsyncChannel
+from tideover.support.limits import measure_usable_disk
 
 MAX_DISK_BYTES = 16 << 30
 
@@ -81,7 +81,7 @@ class AgentLink:
         self._calls: dict[int, asyncio.Future[bytes]] = {}
         self._snapshot: Snapshot | None = None
         self._segment_ids: dict[bytes, bytes] = {}  # Those of the last piece, by their digest.
-        free_bytes = shutil.disk_usage(settings.work_directory).free
+        free_bytes = measure_usable_disk(settings.work_directory)
         disk_bytes = min(int(free_bytes * settings.disk_share), MAX_DISK_BYTES)
         half_bytes = settings.max_unstored_bytes // 2  # For dirty blocks, and for pending chunks.
         self.waits = Waits(

@@ -38,6 +38,7 @@ _GREETING = struct.Struct("<3q")
 _CREDENTIALS = struct.Struct("3i")
 # No descriptor tells that a thread has left the engine, or that descriptors in flight have arrived.
 _RETRY_SECONDS = 0.0003
+_MAX_NOTICE_RETRY_SECONDS = 0.02  # While the ranks compute, and so read no notice.
 # During a drain, the holders are asked for their readable sockets after this pause.
 _HOLDER_POLL_SECONDS = 0.001
 
@@ -75,6 +76,7 @@ class MpiService:
         self._drained_sockets: set[socket.socket] | None = None
         self._drained_groups: Collection[int] | None = None
         self._holders: list[HolderLink] = []
+        self._notice_retry_seconds, self._handled_notice_count = _RETRY_SECONDS, 0
         self._drained_held_sockets: dict[int, tuple[Rank, HeldSocket]] = {}  # By socket id.
         self._events = EventSet()
         self._log = GroupLog(self._events)
@@ -405,7 +407,15 @@ class MpiService:
 
     def _flush_notices(self, rank: Rank) -> None:
         if rank.owner is not None and not rank.owner.flush_notices():
-            self._start_timer()
+            self._events.set_timer(self._retry_notices, self._notice_retry_seconds)
+
+    def _retry_notices(self) -> None:
+        count = sum(process.plane.handled_notice_count for process in self._iterate_processes())
+        seconds = min(2 * self._notice_retry_seconds, _MAX_NOTICE_RETRY_SECONDS)
+        is_idle, self._handled_notice_count = count == self._handled_notice_count, count
+        self._notice_retry_seconds = seconds if is_idle else _RETRY_SECONDS
+        for rank in self._ranks.values():
+            self._flush_notices(rank)
 
     def _accept_connections(self) -> None:
         with contextlib.suppress(BlockingIOError):

@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from tideover.sandbox.settings import NAME_SERVICE_DIRECTORY
+from tideover.support.channel import send_descriptors
 
 _VERSION = 2
 _USER_BY_NAME, _USER_BY_ID, _GROUP_BY_NAME, _GROUP_BY_ID, _GROUPS_OF_USER = 0, 1, 2, 3, 15
@@ -45,7 +46,7 @@ def send_listener(directory: str, connection: socket.socket) -> None:
     with connection, socket.socket(socket.AF_UNIX) as listener:
         listener.bind(f"/proc/self/fd/{descriptor}/socket")
         listener.listen(socket.SOMAXCONN)
-        socket.send_fds(connection, [b"\0"], [listener.fileno()])
+        send_descriptors(connection, b"\0", [listener.fileno()])
     os.close(descriptor)
 
 

@@ -6,6 +6,7 @@ import time
 
 from tideover.image.records import Clocks
 from tideover.support import procfs
+from tideover.support.channel import send_descriptors
 from tideover.support.libc import Call, call_kernel
 
 CLONE_NEWTIME, _CLONE_NEWNS, _CLONE_NEWUTS = 1 << 7, 1 << 17, 1 << 26
@@ -37,7 +38,7 @@ def create_user_namespace() -> int:
     if (pid := os.fork()) == 0:
         try:
             enter_user_namespace()
-            socket.send_fds(child_connection, [b"\0"], [os.open("/proc/self/ns/user", os.O_RDONLY)])
+            send_descriptors(child_connection, b"\0", [os.open("/proc/self/ns/user", os.O_RDONLY)])
         finally:
             os._exit(0)
     child_connection.close()

@@ -29,6 +29,7 @@ from tideover.sandbox.retainer_client import RetainerClient
 from tideover.sandbox.retainers import RetainerFactory
 from tideover.sandbox.settings import SAVED_DIRECTORIES, SandboxSettings, is_below_any
 from tideover.sandbox.thread_filter import create_lock_filter, create_thread_filter
+from tideover.support.channel import send_descriptors
 from tideover.support.libc import Call, call_kernel, open_signal_descriptor
 from tideover.tracing.arch import Registers
 from tideover.tracing.tracer import Tracer
@@ -204,7 +205,7 @@ def enter_sandbox(
             if settings.shares_proc:
                 descriptors.append(mounts.create_detached_proc())
             with connection:
-                socket.send_fds(connection, [b"\0"], descriptors)
+                send_descriptors(connection, b"\0", descriptors)
         confinement.close_other_descriptors([*kept_descriptors, exit_writer])
         mounts.build_root(settings, has_fuse_root=run_file_server is not None)
         if name_connection is not None:

@@ -3,6 +3,7 @@
 import contextlib
 import math
 import os
+import select
 import selectors
 import signal
 import socket
@@ -121,7 +122,7 @@ class Supervisor:
         """Serve until the agent has gone."""
         selector = selectors.DefaultSelector()
         handlers: dict[int, Callable[[], None]] = {
-            self._channel.fileno(): self._handle_message,
+            self._channel.fileno(): self._handle_messages,
             self._tracer.fileno(): self._handle_processes,
             self._trees.stdin.fileno(): self._trees.stdin.write_available,
             self._mpi.fileno(): self._mpi.handle_events,
@@ -154,8 +155,17 @@ class Supervisor:
             self._report_exits()
             self._cut.update(is_final=len(self._reported_ranks) == len(self._trees.root_pids))
 
-    def _handle_message(self) -> None:
-        message, descriptors = self._receive()
+    def _handle_messages(self) -> None:
+        """Take all waiting connections at once, since a turn of a cut visits every connection."""
+        poller = select.poll()
+        poller.register(self._channel, select.POLLIN)
+        while True:
+            message, descriptors = self._receive()
+            self._handle_message(message, descriptors)
+            if not (isinstance(message, messages.AddConnection) and poller.poll(0)):
+                return
+
+    def _handle_message(self, message: messages.ToSupervisor, descriptors: list[int]) -> None:
         match message:
             case messages.AddSocketHolder():
                 self._mpi.add_holder(descriptors[0])

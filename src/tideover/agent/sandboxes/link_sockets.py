@@ -53,6 +53,7 @@ class LinkSockets:
         self._free_count = 0
         self._byte_counts: dict[socket.socket | HeldSocket, ByteCounts] | None = None
         self._counted_at = self._counting_seconds = 0.0
+        self._has_grown = False
 
     @property
     def groups(self) -> Collection[int]:
@@ -63,7 +64,7 @@ class LinkSockets:
         self, connection: socket.socket, group: int, rank: int, *, is_initiator: bool
     ) -> int | None:
         """Take ownership of `connection`. If the newest holder has taken it, return its id."""
-        self._byte_counts = None
+        self._byte_counts, self._has_grown = None, True
         if self._local_count < self._local_capacity:
             self._local_count += 1
             self._connections[group].append(_Connection(connection, rank, is_initiator))
@@ -97,21 +98,27 @@ class LinkSockets:
 
     def count_bytes(
         self, inactive_ranks: Collection[int], timeout_seconds: float
-    ) -> dict[int, list[int]]:
+    ) -> dict[int, list[int]] | None:
         """Return by group the bytes that were written, have arrived, are unread, and stay unread.
 
-        A reading of very many sockets is reused for up to a quarter of `timeout_seconds`, so that
-        the event loop is not starved. Raise `OSError` if the kernel has no counts.
+        Very many sockets would starve the event loop. So their reading is reused for up to a
+        quarter of `timeout_seconds`, and the result is None if one was added since the last call.
+        Raise `OSError` if the kernel has no counts.
         """
+        has_grown, self._has_grown = self._has_grown, False
+        is_large = sum(map(len, self._connections.values())) > _MAX_FRESH_SOCKET_COUNT
+        if is_large and has_grown:
+            return None
         now = time.monotonic()
         if (
             self._byte_counts is None
-            or len(self._byte_counts) <= _MAX_FRESH_SOCKET_COUNT
+            or not is_large
             or now - self._counted_at
             >= min(_COUNTING_PERIOD_FACTOR * self._counting_seconds, timeout_seconds / 4)
         ):
             self._byte_counts = self._read_byte_counts()
-            self._counted_at, self._counting_seconds = now, time.monotonic() - now
+            self._counted_at = time.monotonic()
+            self._counting_seconds = self._counted_at - now
         totals = {}
         for group, connections in self._connections.items():
             total = totals[group] = [0] * 4

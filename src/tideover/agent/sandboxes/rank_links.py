@@ -171,7 +171,7 @@ class RankLinks:
             self.report_failure(route)
 
     def measure_traffic(self, inactive_ranks: Collection[int]) -> tuple[Traffic, ...] | None:
-        """Return the byte counts per peer group, or None if the kernel does not have them.
+        """Return the byte counts per peer group, or None if they are not available now.
 
         `inactive_ranks` do not read their sockets.
         """
@@ -180,6 +180,8 @@ class RankLinks:
                 inactive_ranks, self._context.network.timeout_seconds
             )
         except OSError:
+            return None
+        if counts is None:
             return None
         traffic = []
         for group in sorted({*counts, *+self._connecting_counts}):
