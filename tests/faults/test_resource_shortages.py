@@ -13,6 +13,8 @@ from tideover.support import procfs
 
 GIB = 1 << 30
 STEP = "if (step % 3 == 0) pass_gate();"
+INCLUDE = "#include <sys/resource.h>"
+SET_LIMIT = "CHECK(!setrlimit(RLIMIT_AS, &(struct rlimit){8L << 30, 8L << 30}));"
 
 
 def limit_launcher(job, monkeypatch, option):
@@ -33,18 +35,20 @@ def test_doctor_and_preflight_refuse_the_same_limit(job, option, name):
     assert "Traceback" not in doctor.stderr + launcher.stderr
 
 
-@pytest.mark.parametrize("is_in_wrapper", [False, True])
-def test_job_survives_faults_under_an_address_space_limit(sandbox_job, monkeypatch, is_in_wrapper):
+@pytest.mark.parametrize("setter", ["launcher", "wrapper", "program"])
+def test_job_survives_faults_under_an_address_space_limit(sandbox_job, monkeypatch, setter):
     """The program reserves three quarters of the limit for itself."""
     job, limit_bytes = sandbox_job.job, 8 * GIB
     setup = """
         static void *volatile memory[48];
         for (int index = 0; index < 48; index++) CHECK(memory[index] = malloc(128 << 20));
     """
-    command = [builds.build_model(job, "c", 15, setup=setup, step=STEP)]
-    if is_in_wrapper:
+    if setter == "program":  # After MPI_Init.
+        setup = f"{SET_LIMIT} {setup}"
+    command = [builds.build_model(job, "c", 15, declarations=INCLUDE, setup=setup, step=STEP)]
+    if setter == "wrapper":
         command = ["sh", "-c", f'ulimit -v {limit_bytes >> 10}; exec "$0"', *command]
-    else:
+    elif setter == "launcher":
         limit_launcher(job, monkeypatch, f"--as={limit_bytes}")
     sandbox_job.start(2, 1, *command)
     sandbox_job.run_through_faults()

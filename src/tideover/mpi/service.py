@@ -14,7 +14,7 @@ from tideover.errors import CorruptDataError, ProgramError
 from tideover.mpi.data_plane.client import CLIENT_VERSION
 from tideover.mpi.data_plane.constants import STOP_REQUEST
 from tideover.mpi.data_plane.usage_checks import CHECKS_VARIABLE
-from tideover.mpi.hosting.arena import Arena
+from tideover.mpi.hosting.arena import Arena, compute_arena_size
 from tideover.mpi.hosting.backlogs import RankSocket
 from tideover.mpi.hosting.events import EventSet
 from tideover.mpi.hosting.loader import read_engine_image
@@ -145,6 +145,13 @@ class MpiService:
         for process in self._iterate_processes():
             if process.pid == pid:
                 process.raise_descriptor_limit()
+
+    def shrink_arena(self, pid: int) -> range:
+        """Fit the arena of process `pid` to its new `ulimit -v`. Return what it must unmap."""
+        for owner in (rank.owner for rank in self._ranks.values()):
+            if owner is not None and owner.pid == pid and owner.control is not None:
+                return owner.arena.shrink_heap(compute_arena_size(self._settings, pid))
+        return range(0)
 
     def list_pids(self) -> list[int]:
         """Return the process of each rank that has attached the engine."""

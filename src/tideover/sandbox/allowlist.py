@@ -10,6 +10,7 @@ import socket
 import struct
 import termios
 import time
+from resource import RLIMIT_AS
 
 from tideover.sandbox.isolation import SOCKET_CALLS
 from tideover.sandbox.seccomp import (
@@ -220,6 +221,7 @@ def _create_argument_rules() -> dict[int, Rule]:
     )
     large_buffer = Rule(ALLOW, (Case(2, Comparison.AT_LEAST, MAX_UNSPLIT_BYTES + 1, _OBSERVE),))
     long_vector = Rule(ALLOW, (Case(2, Comparison.AT_LEAST, _MIN_OBSERVED_BUFFER_COUNT, _OBSERVE),))
+    address_space_cases = [_match_values(index, (RLIMIT_AS,), _OBSERVE) for index in (0, 1)]
     new_namespaces = _CLONE_NAMESPACES | _CLONE_NEWTIME
     return {
         **{
@@ -259,6 +261,8 @@ def _create_argument_rules() -> dict[int, Rule]:
         Call.OPEN: Rule(ALLOW, (Case(1, Comparison.HAS_ANY_BIT, WRITE_FLAGS, _OBSERVE),)),
         Call.OPENAT: Rule(ALLOW, (Case(2, Comparison.HAS_ANY_BIT, WRITE_FLAGS, _OBSERVE),)),
         Call.LSEEK: Rule(ALLOW, _match_values(2, (os.SEEK_END,), _OBSERVE)),
+        Call.SETRLIMIT: Rule(ALLOW, address_space_cases[0]),
+        Call.PRLIMIT64: Rule(ALLOW, _match_values(2, (0,), ALLOW) + address_space_cases[1]),
         Call.MADVISE: Rule(ALLOW, _match_values(2, _list_hidden_advice(), FAIL + errno.EINVAL)),
         Call.MMAP: Rule(_OBSERVE, (Case(3, Comparison.HAS_ANY_BIT, _UNOBSERVED_MAP_FLAGS, ALLOW),)),
         Call.CLOCK_NANOSLEEP: Rule(ALLOW, _CPU_CLOCK_CASES),

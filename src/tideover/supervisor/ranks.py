@@ -66,6 +66,7 @@ class RankTrees:
         self._sandbox = sandbox
         self._mpi = mpi
         sandbox.prepare_attachment = mpi.prepare_attachment
+        sandbox.tracer.release_addresses = mpi.shrink_arena
         self._words = words
         self._first_runtime_descriptor = state.first_runtime_descriptor
         self.stdin = StdinPipe(state.stdin_offset)

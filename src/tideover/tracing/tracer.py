@@ -19,7 +19,7 @@ from tideover.tracing.arch import BATCH_SYSTEM_CALL_OFFSET, Registers
 from tideover.tracing.batch import CONTROL_ADDRESSES, CallBatch
 from tideover.tracing.call_restarts import CallRestarts
 from tideover.tracing.fault_actions import FaultActions
-from tideover.tracing.injected_calls import AddedFilter
+from tideover.tracing.injected_calls import AddedFilter, inject_calls
 from tideover.tracing.interruptible_calls import CreateThreadFilter, InterruptibleCalls
 from tideover.tracing.main_thread_exits import begin_exit, resume_exit
 from tideover.tracing.memory_locks import MemoryLocks
@@ -76,6 +76,8 @@ class Tracer:
     """Reaps all children of this process, which must call every method from the same thread.
 
     Attributes:
+        release_addresses: Gets a process that has set its RLIMIT_AS, and returns a range of the
+            runtime's addresses that is to be unmapped in it.
         layout_stack_limits: For each process, the soft RLIMIT_STACK at the exec that has laid its
             address space out. mmap(2) allocates below that much room for the stack.
     """
@@ -98,6 +100,7 @@ class Tracer:
         self._signal_targets = SignalTargets()
         self.memory_locks = MemoryLocks(self._statuses, lock_filter)
         self.layout_stack_limits: dict[int, int] = {}
+        self.release_addresses: Callable[[int], range] = lambda pid: range(0)
         self.alarms = self._trees.alarms
         self.clock_cookie = self._calls.clocks.cookie
         self.affinities = HiddenAffinities(self._tracees)
@@ -543,6 +546,8 @@ class Tracer:
             self.affinities.begin_call(tracee, registers.call_number, registers.arguments[0])
         elif registers.call_number == Call.RT_SIGACTION and self._cpu:
             self._fault_actions.begin_call(tracee, registers)
+        elif registers.call_number in (Call.SETRLIMIT, Call.PRLIMIT64):
+            tracee.exit_handler = lambda registers: self._unmap_released_range(tracee, registers)
         elif registers.call_number == Call.RT_TGSIGQUEUEINFO:
             self._signal_targets.record_thread_signal(*map(registers.get_int_argument, (0, 2)))
         elif registers.call_number in SENDING_CALLS:
@@ -563,6 +568,12 @@ class Tracer:
             # The signal must be recorded before its delivery is handled. The call does not block.
             self._statuses.entries.appendleft((tid, self._statuses.take_status(tid)))
             self._calls.record_kill(kill_target)  # A process group may have grown meanwhile.
+
+    def _unmap_released_range(self, tracee: Tracee, registers: Registers) -> int:
+        if addresses := self.release_addresses(tracee.pid):
+            with inject_calls(self._statuses, tracee, registers) as run_call:
+                run_call(Call.MUNMAP, addresses.start, len(addresses))
+        return registers.result
 
     def _handle_signal(self, tracee: Tracee, number: int) -> None:
         tid = tracee.tid

@@ -35,6 +35,7 @@ MAILBOXES_ADDRESS = WORDS_ADDRESS + _GIB // 2
 _QUERY_ARENA_SIZE = 32 << 20
 # Under `ulimit -v`, an arena takes this share of its rank's, and all together of the supervisor's.
 _RANK_ADDRESS_SPACE_SHARE, _SUPERVISOR_ADDRESS_SPACE_SHARE = 1 / 16, 1 / 2
+_SHRINK_MARGIN = 1 << 20
 _MAP_FIXED_NOREPLACE = 0x100000
 
 _POLL_NANOSECONDS = 10_000_000
@@ -122,11 +123,12 @@ class Arena:
         plane, engine = self.plane, self.plane.engine
         prefix = f"tideover: the MPI library of rank {rank}"
         plane.failure_message = store_bytes(f"{prefix} cannot continue\0".encode())
-        advice = ", which is what `ulimit -v` leaves it" * self._is_limited
-        plane.heap.exhaustion_message = store_bytes(
-            f"{prefix} needs more than {self.size >> 20} MiB for unreceived messages and "
-            f"packed buffers{advice}\0".encode()
+        purpose = "for unreceived messages and packed buffers"
+        usual_message, self._limit_message = (
+            store_bytes(f"{prefix} needs more than {size} {purpose}\0".encode())
+            for size in (f"{self.size >> 20} MiB", "its share of `ulimit -v`")
         )
+        plane.heap.exhaustion_message = self._limit_message if self._is_limited else usual_message
         plane.first_descriptor = get_first_runtime_descriptor()
         plane.buckets = Buckets(heap.allocate(8 * BUCKET_COUNT))  # New memory is zeroed.
         plane.memo_buckets = MemoBuckets(heap.allocate(8 * constants.MEMO_BUCKET_COUNT))
@@ -163,6 +165,19 @@ class Arena:
         engine.first_ring, engine.second_ring = (create_structure(state.Ring) for _ in range(2))
         for peer, ring in enumerate((engine.first_ring, engine.second_ring)):
             layout.locate_ring(ring, CHANNELS_ADDRESS, own, peer)
+
+    def shrink_heap(self, size: int) -> range:
+        """Limit the arena to about `size` bytes. Return the addresses that it has given up.
+
+        The permanent allocations stay at the former end. A margin on both sides lets another thread
+        finish the allocation that it is in.
+        """
+        arena_heap = self.plane.heap
+        end = round_up(max(self.address + size, arena_heap.top + _SHRINK_MARGIN), PAGE_SIZE)
+        addresses = range(end + _SHRINK_MARGIN, arena_heap.end - _SHRINK_MARGIN & -PAGE_SIZE)
+        if addresses:
+            arena_heap.end, arena_heap.exhaustion_message = end, self._limit_message
+        return addresses
 
     def encode_attachment(self) -> bytes:
         """Return the client's `Attachment`."""
