@@ -13,7 +13,7 @@ from tideover.support import procfs
 
 GIB = 1 << 30
 STEP = "if (step % 3 == 0) pass_gate();"
-INCLUDE = "#include <sys/resource.h>"
+INCLUDE = "#include <string.h>\n#include <sys/resource.h>"
 SET_LIMIT = "CHECK(!setrlimit(RLIMIT_AS, &(struct rlimit){8L << 30, 8L << 30}));"
 
 
@@ -56,6 +56,27 @@ def test_job_survives_faults_under_an_address_space_limit(sandbox_job, monkeypat
 
     assert sorted(job.read_output()) == ["final.0", "final.1"]
     assert not any("Traceback" in command.stderr for command in job.commands)
+
+
+def test_restored_rank_may_lower_its_address_space_before_its_next_call(sandbox_job):
+    """A restored rank has no arena until it calls MPI, and so the program notices its restore."""
+    setup = r"""
+        MPI_Barrier(MPI_COMM_WORLD);
+        fprintf(stderr, "rank %d waits for its restore\n", rank);
+        for (int has_arena = 1; has_arena; usleep(10000)) {
+            file = fopen("/proc/self/maps", "r"), has_arena = 0;
+            while (fgets(path, sizeof path, file)) has_arena |= !!strstr(path, "tideover-mpi-");
+            fclose(file);
+        }
+    """
+    job, setup = sandbox_job.job, f"{setup} {SET_LIMIT} CHECK(malloc(1L << 30));"
+    sandbox_job.start(2, 1, builds.build_model(job, "c", 5, declarations=INCLUDE, setup=setup))
+    job.wait_until(lambda: job.launcher.stderr.count("waits for its restore") == 2, "both ranks")
+    sandbox_job.stop_and_resume()
+
+    assert job.launcher.wait() == 0, job.launcher.stderr
+    assert "waits for its restore" not in job.launcher.stderr
+    assert sorted(job.read_output()) == ["final.0", "final.1"]
 
 
 @pytest.mark.parametrize("rank", [0, 1])

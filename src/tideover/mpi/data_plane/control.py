@@ -142,6 +142,9 @@ def open_descriptors(plane: Plane, control_descriptor: int) -> None:
     words = Int64Array(allocate_on_stack(MESSAGE_SIZE))
     notice_descriptor = _receive_message(plane, plane.control_descriptor, words)
     plane.notice_descriptor = _move_descriptor(plane, notice_descriptor)
+    if words[2]:  # The arena has a gap, for `ulimit -v`.
+        descriptor = _receive_message(plane, plane.control_descriptor, words)
+        _map_memory(plane, descriptor, words[1], words[2], words[3])
     plane.interrupt = _move_descriptor(plane, libc.eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))
     engine.epoll_descriptor = _move_descriptor(plane, libc.epoll_create1(EPOLL_CLOEXEC))
     _set_soft_limit(soft_limit if words[0] < 0 else words[0])
@@ -159,7 +162,7 @@ def handle_notices(plane: Plane) -> bool:
         plane.handled_notice_count += 1
         has_notices, kind = True, words[0]
         if kind == MAPPING_NOTICE:
-            _map_memory(plane, descriptor, words[1], words[2])
+            _map_memory(plane, descriptor, words[1], words[2], 0)
         elif kind == DOORBELL_NOTICE:
             _add_doorbell(plane.engine, words[1], _move_descriptor(plane, descriptor))
         elif kind == CONNECTION_NOTICE:
@@ -181,9 +184,9 @@ def handle_notices(plane: Plane) -> bool:
 
 
 @native
-def _map_memory(plane: Plane, descriptor: int, address: int, size: int) -> None:
+def _map_memory(plane: Plane, descriptor: int, address: int, size: int, offset: int) -> None:
     flags = MAP_SHARED | _MAP_FIXED
-    if libc.mmap(address, size, PROT_READ | PROT_WRITE, flags, descriptor, 0) != address:
+    if libc.mmap(address, size, PROT_READ | PROT_WRITE, flags, descriptor, offset) != address:
         libc.abort_with_error(plane.failure_message, libc.get_errno())
     libc.madvise(address, size, MADV_DONTFORK)
     libc.close(descriptor)

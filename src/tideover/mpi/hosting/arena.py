@@ -99,7 +99,7 @@ class Arena:
             addresses, spacing = _ARENAS, _get_arena_spacing(settings)
             self.size = compute_arena_size(settings, pid)
         addresses = range(addresses.start, addresses.stop + 1, spacing)
-        self._is_limited = self.size < spacing
+        self._is_limited, self._gap = self.size < spacing, range(0)
         self.descriptor = create_memory_file(f"tideover-mpi-{rank}")
         os.ftruncate(self.descriptor, self.size)
         self.address = _map_file(self.descriptor, addresses, self.size)
@@ -177,14 +177,21 @@ class Arena:
         addresses = range(end + _SHRINK_MARGIN, arena_heap.end - _SHRINK_MARGIN & -PAGE_SIZE)
         if addresses:
             arena_heap.end, arena_heap.exhaustion_message = end, self._limit_message
+            self._gap = addresses
         return addresses
 
     def encode_attachment(self) -> bytes:
         """Return the client's `Attachment`."""
         image, address = read_engine_image(), self.address
+        size = self._gap.start - address if self._gap else self.size
         code = address + image.code_pages.start, len(image.code_pages)
         entries = address + image.imports_offset, self.plane, address + image.attach_offset
-        return struct.pack("<7q", address, self.size, *code, *entries)
+        return struct.pack("<7q", address, size, *code, *entries)
+
+    def get_upper_part(self) -> tuple[int, int, int]:
+        """Return the address, size and offset of what `encode_attachment` omits, or zeros."""
+        offset = self._gap.stop - self.address
+        return (self._gap.stop, self.size - offset, offset) if self._gap else (0, 0, 0)
 
     def close(self) -> None:
         """Free the memory, also if a process still maps it."""

@@ -98,9 +98,12 @@ class Process:
         self._notice_socket, other_end = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         self._notice_socket.setblocking(False)
         assert self.control is not None
+        upper_part = self.arena.get_upper_part()
+        reply = MESSAGE.pack(self._program_soft_limit, *upper_part)
         with other_end:
-            reply = MESSAGE.pack(self._program_soft_limit, 0, 0, 0)
             send_descriptors(self.control, reply, [other_end.fileno()])
+        if any(upper_part):
+            send_descriptors(self.control, reply, [self.arena.descriptor])
 
     def queue_notice(
         self, kind: int, first: int, second: int = 0, descriptor: int | HeldSocket | None = None

@@ -24,9 +24,7 @@ from tideover.mpi.hosting.saved_format import SavedProcess, SavedRank
 from tideover.mpi.hosting.saving import restore_engine, save_engine
 from tideover.mpi.hosting.stages import ProcessMemory, Stage
 from tideover.mpi.settings import MpiHost, MpiSettings
-from tideover.support.limits import get_address_space_limit
 from tideover.support.socket_holder import HeldSocket
-from tideover.support.units import format_size
 from tideover.transport.diagnosis import find_mismatch
 from tideover.transport.engine.state import Engine
 from tideover.transport.shared_memory import GroupChannels
@@ -70,7 +68,7 @@ class Rank:
                     self.owner = None if process is self.owner else self.owner
                     discard(process)
             elif (process.pid, process.client_address) == (pid, client_address):
-                self._check_address_space(process)
+                process.arena.shrink_heap(compute_arena_size(self._settings, pid))
                 return process
         self._check_descriptor_limit(pid)
         token = secrets.randbits(62) + 1
@@ -87,16 +85,6 @@ class Rank:
                 f"rank {self.rank} has lowered its hard limit of open files to {limit}, and the "
                 f"MPI library needs more than {required_limit}. Lower only the soft limit, "
                 "as with `ulimit -Sn`"
-            )
-
-    def _check_address_space(self, process: Process) -> None:
-        """The arena of a restored process fits the limit that it had in the image."""
-        limit = get_address_space_limit(process.pid)
-        if limit is not None and process.arena.size >= limit:
-            raise ProgramError(
-                f"rank {self.rank} has lowered its address space (`ulimit -v`) to "
-                f"{format_size(limit)} between a restore and its next MPI call, which leaves the "
-                "MPI library no room. Set that limit before MPI_Init"
             )
 
     def _add_process(self, identity: tuple[int, int, int], is_owner: bool) -> Process:
