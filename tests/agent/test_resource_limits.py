@@ -21,6 +21,7 @@ from tideover.agent.cache import capacity, mappings
 from tideover.agent.cache.buffers import BufferPool, CacheError
 from tideover.agent.cache.cores import RankCores
 from tideover.agent.cache.page_store import PageStore
+from tideover.image.contents import find_shared_ranges
 from tideover.sandbox import allowlist
 from tideover.support import async_channel, channel, procfs
 from tideover.support.async_channel import AsyncChannel
@@ -113,6 +114,13 @@ def test_guard_pages_are_hidden_where_a_scan_cannot_find_them(monkeypatch, relea
     cases = allowlist.create_filter(False, 1)[Call.MADVISE].cases
     expected = [(102, allowlist.FAIL + errno.EINVAL)] if is_hidden else []
     assert [(case.value, case.action) for case in cases] == expected
+
+
+@pytest.mark.parametrize(("free_kib", "page_count"), [(4096, 1), (409, 3), (4092, 3)])
+def test_unused_swap_space_excludes_the_holes_of_shared_memory(monkeypatch, free_kib, page_count):
+    text = f"SwapTotal:  4096 kB\nSwapFree:  {free_kib} kB\n"
+    monkeypatch.setattr(procfs, "read_file", lambda _: text.encode())
+    assert find_shared_ranges(b"\1\0\0", 0) == [(0, page_count * 4096)]
 
 
 def refuse_sends(monkeypatch, errors):

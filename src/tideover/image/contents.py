@@ -163,8 +163,8 @@ def find_marked_ranges(marks: bytes, start: int, mark: bytes = b"\1") -> list[Ra
 def find_shared_ranges(residency: bytes, start: int) -> list[Range]:
     """Return the ranges of shared memory that can have data, given the result of mincore(2).
 
-    A read of any other page would allocate it. With swap space, no page can be excluded.
+    A read of any other page would allocate it. While swap space is in use, none can be excluded.
     """
-    if not re.search(rb"SwapTotal: +0 ", procfs.read_file("/proc/meminfo")):
+    if not re.search(rb"SwapTotal: +(\d+) kB\nSwapFree: +\1 kB", procfs.read_file("/proc/meminfo")):
         return [(start, start + len(residency) * PAGE_BYTES)]
     return find_marked_ranges(residency.translate(_RESIDENCY_TABLE), start)

@@ -10,6 +10,7 @@ from tideover.agent.settings import NodeSettings
 from tideover.errors import TideoverError
 from tideover.launcher.fork_messages import NodeForked, NodeReaped, StartFailed, StartNode
 from tideover.launcher.helper_process import HelperProcess
+from tideover.support.channel import send_descriptors
 from tideover.support.console import report_long_wait
 
 _decoder: msgspec.msgpack.Decoder[NodeForked | NodeReaped | StartFailed] = msgspec.msgpack.Decoder(
@@ -41,7 +42,7 @@ class ForkClient:
                 connection, remote = socket.socketpair()
                 with remote:
                     data = msgspec.msgpack.encode(request)
-                    socket.send_fds(self._process.control, [data], [remote.fileno()])
+                    send_descriptors(self._process.control, data, [remote.fileno()])
             except ConnectionError:
                 pass  # The fork server has exited, and `read_messages` reports why.
             except OSError as error:

@@ -32,6 +32,7 @@ from tideover.protocol import events, history
 from tideover.protocol.identifiers import NO_EPOCH, Epoch, parse_epoch
 from tideover.protocol.messages import Failure, LinkFailure, Plan, Route, WaitCause
 from tideover.store.commit_log import CommitLog
+from tideover.support.limits import describe_shortage
 from tideover.support.tasks import run_in_thread
 
 EVIDENCE_ID = "evidence"  # In place of a checkpoint id.
@@ -386,8 +387,8 @@ class FileService:
                 connection = await self._context.network.connect(
                     route.node_id, route.address, request
                 )
-            except OSError:
-                if is_current():
+            except OSError as error:
+                if is_current() and describe_shortage(error) is None:
                     self._report_link_failure(route)
                 await asyncio.sleep(self._context.settings.parameters.heartbeat_seconds)
                 continue
