@@ -2,6 +2,8 @@
 
 import threading
 
+import pytest
+
 from tests.harness.builds import build_model
 from tests.harness.commands import TIMEOUT_SECONDS, read_files
 from tests.harness.gated_jobs import find_node
@@ -89,24 +91,25 @@ def test_job_ends_although_the_store_rejects_the_files(job, s3):
     assert "FloatingPointError" in launcher.stderr
 
 
-def test_diagnosis_precedes_the_files_and_no_node_waits_for_a_lost_group(job, s3):
-    """USER-3. The node of group 1 is lost during the upload of its manifest."""
+@pytest.mark.parametrize("stage", ["manifests", "uploaded"])
+def test_diagnosis_precedes_the_files_and_no_node_waits_for_a_lost_group(job, s3, stage):
+    """USER-3. The node of group 1 is lost before the store has its record of `stage`."""
     is_uploading, is_lost = threading.Event(), threading.Event()
 
-    def hold_manifest(request):
-        if request.method == "PUT" and request.key.endswith("/failures/1/manifests/1"):
+    def hold_record(request):
+        if request.method == "PUT" and request.key.endswith(f"/failures/1/{stage}/1"):
             is_uploading.set()
             is_lost.wait(TIMEOUT_SECONDS)
             return None
         return s3.forward_request(request)
 
-    s3.handle_request = hold_manifest
+    s3.handle_request = hold_record
     job.write_program(setup=OPEN_LOG, step=WAIT_FOR_GATE + FAIL_STEP.replace("FAILED_STEP", "190"))
     job.step_seconds = 0
     launcher = job.start_model("--spares", 0)
     node = find_node(job.wait_for_step(10), 1)
     job.gates.release()
-    job.wait_until(is_uploading.is_set, "the upload of the manifest")
+    job.wait_until(is_uploading.is_set, "the upload of the record")
     job.wait_until(lambda: "before the job fails with: rank 1" in launcher.stderr, "the diagnosis")
     job.kill_nodes([node])
     is_lost.set()

@@ -25,6 +25,9 @@ from tideover.protocol.risk import PAUSE_SHARE
 from tideover.protocol.steps import encode_step
 from tideover.protocol.store_probe import StoreProbe
 
+# A directive with this many stands for all groups. A whole list would change once for each node.
+MAX_ENDED_EVIDENCE_GROUPS = 8
+
 
 class AgentState:
     """Keeps following the last directive while the node has no coordinator.
@@ -69,8 +72,10 @@ class AgentState:
         return self.deadline is not None or self._is_draining
 
     def has_evidence_ended(self, group: int) -> bool:
-        """Return whether the store will get no more files of `group` after the job's failure."""
-        return self.directive.outcome is not None or group in self.directive.ended_evidence_groups
+        """Return whether the other groups must stop waiting for a failed run's files of `group`."""
+        groups = self.directive.ended_evidence_groups
+        is_over = self.directive.outcome is not None or len(groups) >= MAX_ENDED_EVIDENCE_GROUPS
+        return is_over or group in groups
 
     def handle(self, event: events.Event, now: float) -> None:
         """Apply an event from the ranks, the cache or the user."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import math
 import time
 from collections.abc import Awaitable, Callable
 
@@ -111,3 +112,6 @@ async def upload_evidence(
         for path, file in files.items()
     )
     await upload.set_attributes({path: file.attributes for path, file in files.items()})
+    # Otherwise nobody would report the share of a group that is lost after its manifest.
+    await run_in_thread(store.put, f"{prefix}/uploaded/{group}", b"")
+    await _wait_for_groups(context, f"{prefix}/uploaded", math.inf)

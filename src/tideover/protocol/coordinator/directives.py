@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from tideover.protocol.agent import MAX_ENDED_EVIDENCE_GROUPS
 from tideover.protocol.coordinator.checkpoint import Checkpoints
 from tideover.protocol.coordinator.departures import Departures
 from tideover.protocol.coordinator.environment import Environment
@@ -31,9 +32,6 @@ from tideover.protocol.messages import (
     Route,
 )
 from tideover.protocol.records import Outcome
-
-# At the end of the uploads, a whole list would change once for each node.
-MAX_ENDED_EVIDENCE_GROUPS = 8
 
 
 @dataclass(eq=False)
