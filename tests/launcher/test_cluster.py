@@ -3,6 +3,7 @@ import signal
 from tests.launcher.fake_cluster import create_member, run_scenario, wait_until
 from tideover.agent.supervisor_messages import AgentFailed, DeliverNotice, RequestStop
 from tideover.launcher.cluster import MAX_FAILURE_COUNT
+from tideover.launcher.provisioner import STARVED_REPLACEMENT_COUNT
 from tideover.protocol import history
 from tideover.protocol.records import Outcome
 from tideover.protocol.status import JobStatus
@@ -54,6 +55,25 @@ def test_returning_node_makes_an_idle_spare_surplus():
         assert await fake.exchange("node-3") == []
 
     run_scenario(scenario)
+
+
+def test_false_losses_start_few_replacements():
+    """The failure timeout, and so the delay of the next replacements, outlasts the test."""
+    lost_ids = [f"node-{index}" for index in range(1, 30)]
+
+    async def scenario(fake):
+        expected_count = len(fake.nodes) + STARVED_REPLACEMENT_COUNT
+        await fake.exchange(
+            "node-0", *(history.NodeLost(member_id=item, reason="timeout") for item in lost_ids)
+        )
+        await wait_until(lambda: len(fake.nodes) >= expected_count)
+        await fake.exchange("node-0", *(history.NodeJoined(member_id=item) for item in lost_ids))
+        assert len(fake.nodes) == expected_count
+        for node_id in lost_ids:  # Real losses are replaced at once.
+            fake.processes[node_id].kill()
+        await wait_until(lambda: len(fake.processes) == 31 + len(lost_ids) == 29 + len(fake.nodes))
+
+    run_scenario(scenario, group_count=30)
 
 
 def test_deposed_coordinator_is_ignored():

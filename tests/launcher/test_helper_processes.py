@@ -35,6 +35,7 @@ def test_fork_server_leaves_no_process_or_directory(tmp_path):
                     child_pid = int(await asyncio.get_running_loop().sock_recv(connection, 16))
                 pids[node_id] = (forked.pid, child_pid)
                 assert os.getpgid(forked.pid) == forked.pid
+                assert os.getsid(forked.pid) == forked.pid
                 assert [os.path.isdir(path) for path in forked.directories] == [True, True]
             os.kill(pids["dying"][0], signal.SIGKILL)
             assert await client.wait_for_exit("dying") == -signal.SIGKILL

@@ -30,6 +30,8 @@ from tideover.support.units import format_duration
 _MIN_SCALED_SECONDS = 2.0
 # The coordinator's share of a core falls with the number of local nodes that start ranks at once.
 _TIMEOUT_SECONDS_PER_NODE_AND_CORE = 0.15
+# Beyond this many local nodes its work grows too, since it serves each of them in every heartbeat.
+_MIN_BUSY_NODE_COUNT = 150
 _FLUSH_SHARE = 0.9
 
 
@@ -52,7 +54,8 @@ def create_parameters(
             f"checkpoints before the newest {STORE_COMMIT_COUNT}"
         )
     nodes_per_core = local_node_count / len(os.sched_getaffinity(0))
-    starved_seconds = _TIMEOUT_SECONDS_PER_NODE_AND_CORE * nodes_per_core
+    work_factor = max(1.0, local_node_count / _MIN_BUSY_NODE_COUNT)
+    starved_seconds = _TIMEOUT_SECONDS_PER_NODE_AND_CORE * nodes_per_core * work_factor
     pack_delay_seconds = options.pack_delay
     if pack_delay_seconds is None:
         pack_delay_seconds = max(_MIN_SCALED_SECONDS, 30.0 / time_scale)

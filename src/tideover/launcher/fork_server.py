@@ -37,6 +37,22 @@ from tideover.support.notice_signals import NOTICE_SIGNALS
 _HANDLED_SIGNALS = (signal.SIGCHLD, signal.SIGINT, *NOTICE_SIGNALS)
 
 
+def _fork_session() -> int:
+    """Like `os.fork`, but both processes return once the child leads a session and its group.
+
+    With autogroups (see sched(7)) each session has one weight. In a common session all agents
+    together would get the CPU time of a single rank.
+    """
+    reader, writer = socket.socketpair()
+    with reader:
+        with writer:
+            if (pid := os.fork()) == 0:
+                os.setsid()
+        if pid:
+            reader.recv(1)
+    return pid
+
+
 class ForkServer:
     """Serves `StartNode` requests until the launcher closes the socket."""
 
@@ -107,21 +123,18 @@ class ForkServer:
         try:
             for directory in directories:
                 os.mkdir(directory, 0o700)
-            pid = os.fork()
+            pid = _fork_session()
         except OSError as error:
             self._send(StartFailed(f"cannot start {request.node_id}: {error}"))
             return
         if pid == 0:
             self._run_child(settings, supervisor)
-        # Both processes set the group, so that it exists whichever of them runs first.
-        os.setpgid(pid, pid)
         self._node_ids[pid] = request.node_id
         self._send(NodeForked(request.node_id, pid, directories))
 
     def _run_child(self, settings: NodeSettings, supervisor: socket.socket) -> NoReturn:
         exit_code = 1
         try:
-            os.setpgid(0, 0)
             signal.set_wakeup_fd(-1)
             for signal_number in _HANDLED_SIGNALS:
                 signal.signal(signal_number, signal.SIG_DFL)

@@ -68,6 +68,12 @@ class Node:
         return not (self.is_warned or self.is_draining or self.is_lost or self.has_exited)
 
     @property
+    def may_be_starved(self) -> bool:
+        """Whether the node counts as lost, although it exists and has no injected fault."""
+        has_fault = self.is_killed or self.is_partitioned or self._pause_count > 0
+        return self.is_lost and not (has_fault or self.has_exited)
+
+    @property
     def is_partitioned(self) -> bool:
         """Whether the node is cut off from the others."""
         return bool(self._partitions)

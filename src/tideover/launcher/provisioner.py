@@ -11,12 +11,17 @@ from tideover.launcher.node import Node, Slot
 from tideover.launcher.settings import ClusterSettings
 from tideover.protocol.status import JobStatus
 
+# The replacements of nodes that may only be starved add load, which would starve further ones. So
+# this many of them start in each failure timeout, and a node's return cancels a later one.
+STARVED_REPLACEMENT_COUNT = 8
+
 
 @dataclass(eq=False)
 class NodeRequest:
     """A node that does not exist yet. It is booting if it has a timer, and forking after that."""
 
     slot: Slot
+    delay_seconds: float = 0.0  # In addition to the boot delay.
     timer: asyncio.TimerHandle | None = None
     is_forking: bool = False
 
@@ -62,9 +67,9 @@ class Provisioner:
         """Request or cancel a replacement after `node` became unusable or usable."""
         surplus = self._count_usable() + len(self._requests) - self._settings.target_node_count
         if node.is_usable and surplus > 0 and (requests := self._get_cancellable_requests()):
-            self._cancel(max(requests, key=lambda r: r.slot is node.slot))
+            self._cancel(max(requests, key=lambda r: (r.delay_seconds, r.slot is node.slot)))
         elif not node.is_usable and surplus < 0 and not self._is_stopped:
-            request = NodeRequest(node.slot)
+            request = NodeRequest(node.slot, self._compute_delay() if node.may_be_starved else 0.0)
             self._requests.append(request)
             if not self._shortage_count:
                 self._boot(request)
@@ -102,9 +107,14 @@ class Provisioner:
                     if request.timer is None:
                         self._boot(request)
 
+    def _compute_delay(self) -> float:
+        starved_count = sum(node.may_be_starved for node in self._nodes.values())
+        timeout_seconds = self._settings.node.parameters.failure_timeout_seconds
+        return (starved_count - 1) // STARVED_REPLACEMENT_COUNT * timeout_seconds
+
     def _boot(self, request: NodeRequest) -> None:
         request.timer = asyncio.get_running_loop().call_later(
-            next(self._boot_delays_seconds), self._fork, request
+            next(self._boot_delays_seconds) + request.delay_seconds, self._fork, request
         )
 
     def _fork(self, request: NodeRequest) -> None:
