@@ -29,6 +29,7 @@ from tideover.support.address_space import get_first_runtime_descriptor
 from tideover.support.channel import receive_message, send_message
 from tideover.support.libc import create_memory_file
 from tideover.support.limits import describe_shortage
+from tideover.support.socket_holder import HolderLostError
 from tideover.tracing.virtual_cpu import VirtualCpu
 
 
@@ -57,14 +58,15 @@ def run_group(channel: socket.socket, retainers: RetainerAccess) -> NoReturn:
             _receive(channel)
         _send(channel, messages.Failed("error", str(error)))
     except (OSError, MemoryError) as error:
-        if sandbox is None or (shortage := describe_shortage(error)) is None:
+        cause = str(error) if isinstance(error, HolderLostError) else describe_shortage(error)
+        if sandbox is None or cause is None:
             raise
         with contextlib.suppress(ProcessLookupError):
             os.kill(-1, signal.SIGKILL)  # All other processes of the PID namespace.
         if request is None:
             _receive(channel)
         group = start.settings.group
-        _send(channel, messages.Failed("crash", f"the sandbox of group {group} failed: {shortage}"))
+        _send(channel, messages.Failed("crash", f"the sandbox of group {group} failed: {cause}"))
     while True:  # The agent ends the sandbox.
         for descriptor in _receive(channel)[1]:
             os.close(descriptor)
