@@ -200,6 +200,7 @@ def start_mapping_job(job, *options):
     sandbox_job.advance_to_gate(0)
     sandbox_job.commit()
     job.wait_until(lambda: "history" in job.read_output() or sandbox_job.commit(), "the upload")
+    sandbox_job.commit()  # By its end, the file server too knows that the store has the chunks.
     sandbox_job.reclaim(0)
     return sandbox_job
 
