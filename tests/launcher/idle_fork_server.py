@@ -3,8 +3,8 @@
 import signal
 import subprocess
 
-from tideover.agent.settings import NodeSettings
 from tideover.launcher import fork_server
+from tideover.launcher.fork_messages import ForkServerSettings
 from tideover.launcher.helper_process import connect_to_launcher
 
 
@@ -16,4 +16,4 @@ def run_idle_agent(settings, supervisor):
 
 if __name__ == "__main__":
     fork_server.run_agent = run_idle_agent
-    fork_server.ForkServer(*connect_to_launcher(NodeSettings)).run()
+    fork_server.ForkServer(*connect_to_launcher(ForkServerSettings)).run()

@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import os
 import signal
 import sys
@@ -48,6 +49,56 @@ def test_fork_server_leaves_no_process_or_directory(tmp_path):
 
     uvloop.run(run())
     assert list(tmp_path.iterdir()) == []
+
+
+def read_writable_memory(pid):
+    parts = []
+    with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
+        for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
+            addresses, permissions = line.split()[:2]
+            start, end = (int(item, 16) for item in addresses.split("-"))
+            if permissions.startswith("rw"):
+                with contextlib.suppress(OSError):  # It was unmapped meanwhile.
+                    parts.append(os.pread(memory.fileno(), end - start, start))
+    return b"".join(parts)
+
+
+def test_many_nodes_share_their_sandbox_code_but_no_secret(tmp_path, monkeypatch):
+    token, credential = os.urandom(16).hex(), os.urandom(16).hex()
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", credential)
+    monkeypatch.setenv("PYTHONPATH", os.pathsep.join([str(Path(__file__).parents[2]), *sys.path]))
+    monkeypatch.setattr(
+        fork_client,
+        "HelperProcess",
+        lambda _, environment: HelperProcess("tests.launcher.idle_fork_server", environment),
+    )
+
+    async def run():
+        template = create_settings(group_count=fork_client.MIN_SHARING_NODE_COUNT).node
+        template = replace(template, work_directory=str(tmp_path), token=token)
+        client = fork_client.ForkClient(fork_client.start_fork_server({}), template)
+        reading = asyncio.create_task(client.read_messages())
+        try:
+            for node_id in ("first", "second"):
+                forked, connection = await client.start_node(StartNode(node_id, "domain"))
+                with connection:
+                    child_pid = int(await asyncio.get_running_loop().sock_recv(connection, 16))
+            agent, child = psutil.Process(forked.pid), psutil.Process(child_pid)
+            await wait_until(child.environ)  # It is empty during the exec.
+            assert child.environ()["AWS_SECRET_ACCESS_KEY"] == credential
+            (server,) = set(agent.children()) - {child}
+            assert server.cmdline() == agent.cmdline()
+            assert token.encode() in read_writable_memory(agent.pid)
+            await wait_until(lambda: server.status() == psutil.STATUS_SLEEPING)
+            memory = read_writable_memory(server.pid)
+            assert b"AWS_SECRET_ACCESS_KEY" in memory
+            assert token.encode() not in memory
+            assert credential.encode() not in memory
+        finally:
+            await client.close()
+            await reading
+
+    uvloop.run(run())
 
 
 def test_fork_server_without_settings_is_discarded():

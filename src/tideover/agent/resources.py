@@ -40,6 +40,8 @@ TOLERATED_EXCESS_SHARE = 0.03
 SANDBOX_BYTES = 96 << 20
 # A flush allocates these between two samples.
 FLUSH_BUFFER_BYTES = MAX_IN_FLIGHT_BYTES
+# However many nodes share a machine, the processes of each grow by this much while they work.
+MIN_RUNTIME_BYTES = 8 << 20
 # Ranks that have grown by less than this share count as unchanged.
 MIN_GROWTH_SHARE = 0.1
 # A smaller growth delays no checkpoint: its slots are allocated within about 0.1 s.
@@ -201,7 +203,7 @@ class NodeResources:
             for item in (usages, read_descendants())
         )
         runtime_bytes = FLUSH_BUFFER_BYTES + SANDBOX_BYTES * bool(restored_bytes)
-        growth_bytes += int(runtime_bytes * context.settings.memory_share)
+        growth_bytes += max(MIN_RUNTIME_BYTES, int(runtime_bytes * context.settings.memory_share))
         self._rank_pids = [pid for pid, usage in usages.items() if usage.role == "rank"]
         self.rank_bytes = sum(usages[pid].anonymous_bytes for pid in self._rank_pids)
         self.activity.add_sample(usages, time.monotonic())

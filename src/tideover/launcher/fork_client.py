@@ -1,6 +1,7 @@
 """The launcher's interface to the fork server."""
 
 import asyncio
+import os
 import socket
 from collections.abc import Mapping
 
@@ -8,10 +9,23 @@ import msgspec
 
 from tideover.agent.settings import NodeSettings
 from tideover.errors import TideoverError
-from tideover.launcher.fork_messages import NodeForked, NodeReaped, StartFailed, StartNode
+from tideover.launcher.fork_messages import (
+    AgentSetup,
+    ForkServerSettings,
+    NodeForked,
+    NodeReaped,
+    StartFailed,
+    StartNode,
+)
 from tideover.launcher.helper_process import HelperProcess
+from tideover.sandbox.environment import create_rank_environment
 from tideover.support.channel import send_descriptors
 from tideover.support.console import report_long_wait
+from tideover.support.libc import create_memory_file
+
+# From this many nodes on, their sandboxes share the fork server's imports. That saves 28 MiB and
+# 0.3 s of CPU time for each node, but delays the first one. See journal/thousand-local-nodes.md.
+MIN_SHARING_NODE_COUNT = 64
 
 _decoder: msgspec.msgpack.Decoder[NodeForked | NodeReaped | StartFailed] = msgspec.msgpack.Decoder(
     NodeForked | NodeReaped | StartFailed
@@ -19,7 +33,22 @@ _decoder: msgspec.msgpack.Decoder[NodeForked | NodeReaped | StartFailed] = msgsp
 
 
 def start_fork_server(environment: Mapping[str, str]) -> HelperProcess:
-    return HelperProcess("tideover.launcher.fork_server", environment)
+    """The server gets no credential, since sandboxes may descend from it."""
+    variables = {**create_rank_environment(os.environ), **environment}
+    return HelperProcess("tideover.launcher.fork_server", variables)
+
+
+def _create_setup_file(template: NodeSettings) -> int:
+    replaced = create_rank_environment(os.environ)
+    credentials = {
+        os.fsencode(name): os.fsencode(value)
+        for name, value in os.environ.items()
+        if value != replaced[name]
+    }
+    descriptor = create_memory_file("tideover-setup")
+    with open(descriptor, "wb", closefd=False) as file:
+        file.write(msgspec.msgpack.encode(AgentSetup(template, credentials)))
+    return descriptor
 
 
 class ForkClient:
@@ -28,7 +57,11 @@ class ForkClient:
     def __init__(self, process: HelperProcess, template: NodeSettings) -> None:
         """`process` is a result of `start_fork_server`."""
         self._process = process
-        process.send_settings(template)
+        self._setup_descriptor = _create_setup_file(template)
+        is_large = template.parameters.group_count >= MIN_SHARING_NODE_COUNT
+        process.send_settings(
+            ForkServerSettings(template.work_directory, template.cache_directory, is_large)
+        )
         # With one request outstanding, the socket's buffer never fills.
         self._request_lock = asyncio.Lock()
         self._replies: asyncio.Queue[NodeForked | StartFailed] = asyncio.Queue()
@@ -42,7 +75,8 @@ class ForkClient:
                 connection, remote = socket.socketpair()
                 with remote:
                     data = msgspec.msgpack.encode(request)
-                    send_descriptors(self._process.control, data, [remote.fileno()])
+                    descriptors = [remote.fileno(), self._setup_descriptor]
+                    send_descriptors(self._process.control, data, descriptors)
             except ConnectionError:
                 pass  # The fork server has exited, and `read_messages` reports why.
             except OSError as error:
@@ -78,3 +112,4 @@ class ForkClient:
     async def close(self) -> None:
         """Kill every node, and wait until all processes and directories are gone."""
         await self._process.close()
+        os.close(self._setup_descriptor)

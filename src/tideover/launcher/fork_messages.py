@@ -2,11 +2,28 @@
 
 import msgspec
 
+from tideover.agent.settings import NodeSettings
+
 MAX_MESSAGE_BYTES = 1 << 16
 
 
+class ForkServerSettings(msgspec.Struct, frozen=True):
+    """With `shares_sandbox_code`, the nodes' own fork servers are forks of this one too."""
+
+    work_directory: str
+    cache_directory: str | None
+    shares_sandbox_code: bool
+
+
+class AgentSetup(msgspec.Struct, frozen=True):
+    """The secrets, which only an agent reads. `credentials` are environment variables."""
+
+    template: NodeSettings
+    credentials: dict[bytes, bytes]
+
+
 class StartNode(msgspec.Struct, frozen=True):
-    """Carries the agent's end of its socket pair as ancillary data."""
+    """Carries the agent's end of its socket pair, and a file with its `AgentSetup`."""
 
     node_id: str
     failure_domain: str

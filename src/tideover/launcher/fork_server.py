@@ -1,7 +1,7 @@
 """The process that forks agents, and that cleans up after the launcher however that ends.
 
 It is single-threaded and has imported the agent's modules, so a node starts in milliseconds and
-shares those pages with all others.
+shares those pages with all others. Its memory holds neither the token nor a credential.
 """
 
 import contextlib
@@ -14,17 +14,19 @@ import socket
 import sys
 import tempfile
 import traceback
-from typing import NoReturn
+from typing import BinaryIO, NoReturn
 
 import msgspec
 import psutil
 from msgspec.structs import replace
 
 from tideover.agent.main import preload_modules, run_agent
-from tideover.agent.settings import NodeSettings
+from tideover.agent.sandboxes.fork_server import fork_server_process, preload_server
 from tideover.errors import TideoverError
 from tideover.launcher.fork_messages import (
     MAX_MESSAGE_BYTES,
+    AgentSetup,
+    ForkServerSettings,
     NodeForked,
     NodeReaped,
     StartFailed,
@@ -56,9 +58,9 @@ def _fork_session() -> int:
 class ForkServer:
     """Serves `StartNode` requests until the launcher closes the socket."""
 
-    def __init__(self, control: socket.socket, template: NodeSettings) -> None:
+    def __init__(self, control: socket.socket, settings: ForkServerSettings) -> None:
         self._control = control
-        self._template = template
+        self._settings = settings
         self._node_ids: dict[int, str] = {}
         self._directories: list[str] = []
         self._wakeup_reader, self._wakeup_writer = socket.socketpair()
@@ -80,14 +82,14 @@ class ForkServer:
                 shutil.rmtree(directory, ignore_errors=True)
 
     def _serve(self) -> None:
+        settings = self._settings
         try:
-            cache_parent = self._template.cache_directory
-            self._template = replace(
-                self._template,
-                work_directory=self._create_root(self._template.work_directory),
-                cache_directory=cache_parent and self._create_root(cache_parent),
-            )
+            for parent in filter(None, (settings.work_directory, settings.cache_directory)):
+                os.makedirs(parent, exist_ok=True)
+                self._directories.append(tempfile.mkdtemp(prefix="tideover-nodes-", dir=parent))
             preload_modules()
+            if settings.shares_sandbox_code:
+                preload_server()
         except (OSError, TideoverError) as error:
             self._send(StartFailed(f"cannot prepare the nodes: {error}"))
             return
@@ -98,27 +100,20 @@ class ForkServer:
                 self._wakeup_reader.recv(4096)
                 self._reap_children()
             if self._control in readable:
-                data, descriptors, _, _ = socket.recv_fds(self._control, MAX_MESSAGE_BYTES, 1)
+                data, descriptors, _, _ = socket.recv_fds(self._control, MAX_MESSAGE_BYTES, 2)
                 if not data:
                     return
-                with socket.socket(fileno=descriptors[0]) as supervisor:
-                    self._start_node(msgspec.msgpack.decode(data, type=StartNode), supervisor)
+                request = msgspec.msgpack.decode(data, type=StartNode)
+                with (
+                    socket.socket(fileno=descriptors[0]) as supervisor,
+                    open(descriptors[1], "rb", buffering=0) as setup_file,
+                ):
+                    self._start_node(request, supervisor, setup_file)
 
-    def _create_root(self, parent: str) -> str:
-        os.makedirs(parent, exist_ok=True)
-        self._directories.append(tempfile.mkdtemp(prefix="tideover-nodes-", dir=parent))
-        return self._directories[-1]
-
-    def _start_node(self, request: StartNode, supervisor: socket.socket) -> None:
+    def _start_node(
+        self, request: StartNode, supervisor: socket.socket, setup_file: BinaryIO
+    ) -> None:
         directories = tuple(os.path.join(root, request.node_id) for root in self._directories)
-        settings = replace(
-            self._template,
-            node_id=request.node_id,
-            is_local_node=True,
-            failure_domain=request.failure_domain,
-            work_directory=directories[0],
-            cache_directory=self._template.cache_directory and directories[1],
-        )
         sys.stderr.flush()
         try:
             for directory in directories:
@@ -128,11 +123,17 @@ class ForkServer:
             self._send(StartFailed(f"cannot start {request.node_id}: {error}"))
             return
         if pid == 0:
-            self._run_child(settings, supervisor)
+            self._run_child(request, directories, supervisor, setup_file)
         self._node_ids[pid] = request.node_id
         self._send(NodeForked(request.node_id, pid, directories))
 
-    def _run_child(self, settings: NodeSettings, supervisor: socket.socket) -> NoReturn:
+    def _run_child(
+        self,
+        request: StartNode,
+        directories: tuple[str, ...],
+        supervisor: socket.socket,
+        setup_file: BinaryIO,
+    ) -> NoReturn:
         exit_code = 1
         try:
             signal.set_wakeup_fd(-1)
@@ -141,6 +142,21 @@ class ForkServer:
             for inherited in (self._control, self._wakeup_reader, self._wakeup_writer):
                 inherited.close()
             supervisor.set_inheritable(False)
+            if self._settings.shares_sandbox_code:
+                fork_server_process()
+            with setup_file:  # All agents share its offset.
+                descriptor = setup_file.fileno()
+                data = os.pread(descriptor, os.fstat(descriptor).st_size, 0)
+            setup = msgspec.msgpack.decode(data, type=AgentSetup)
+            os.environb.update(setup.credentials)
+            settings = replace(
+                setup.template,
+                node_id=request.node_id,
+                is_local_node=True,
+                failure_domain=request.failure_domain,
+                work_directory=directories[0],
+                cache_directory=self._settings.cache_directory and directories[1],
+            )
             exit_code = run_agent(settings, supervisor)
         except BaseException:
             traceback.print_exc()
@@ -173,4 +189,4 @@ class ForkServer:
 
 
 if __name__ == "__main__":
-    ForkServer(*connect_to_launcher(NodeSettings)).run()
+    ForkServer(*connect_to_launcher(ForkServerSettings)).run()

@@ -54,6 +54,14 @@ class _Instance:
     keepers: list[_Keeper] = field(default_factory=list)
 
 
+def load_shared_state() -> None:
+    """Do at once what each server would do for itself, in a process that forks many."""
+    read_engine_image()
+    read_library_code()
+    for _ in fill_caches():
+        pass
+
+
 class ForkServer:
     """Serves the agent on `channel`. All keepers and retainers end with this process."""
 
@@ -69,12 +77,12 @@ class ForkServer:
         self._selector.register(channel, selectors.EVENT_READ, self._handle_request)
         self._selector.register(self._tracer, selectors.EVENT_READ, self._handle_exits)
 
-    def serve(self) -> NoReturn:
+    def serve(self, *, has_filled_caches: bool = False) -> NoReturn:
         """Serve until the agent has gone."""
         read_engine_image()
         read_library_code()
         gc.freeze()
-        cache_steps = fill_caches()
+        cache_steps = iter(()) if has_filled_caches else fill_caches()
         while True:
             ready = self._selector.select(0)
             pools = (instance.retainers for instance in self._instances.values())
