@@ -18,9 +18,8 @@ from tests.simulation.scenarios import (
     generate_scenario,
 )
 from tideover.filesystem.publication.chunk_collector import ChunkCollector
-from tideover.protocol.records import KeepPolicy
 
-KEEP = Scenario(step_count=80, settings={"keep": KeepPolicy(4)})
+KEEP = Scenario(step_count=80, settings={"keep_count": 4})
 LONG_FLUSH = Scenario(step_count=80, upload_seconds=8)
 REVOCATION = Scenario(
     step_count=80,
