@@ -31,7 +31,10 @@ A stale server or publisher would take a deleted chunk for [damage](damaged-chun
 ## Evidence
 
 `tests/simulation/chunks.py` gives the simulated ranks restart files whose bytes recur, and runs the production collector under the production protocol. It delays the read of the log, the listing, each upload and each deletion by up to 20 s.
-No commit of any record, no current instance and no publication may need a key whose deletion was ever requested. SEEDS_RESULT
+No commit of any record, no current instance and no publication may need a key whose deletion was ever requested. All of 650 random scenarios passed, and about half of their chunks were deleted.
+
+One real job of two nodes with `--keep 3` wrote 2.8 GB to restart files and read them back, through two losses of both nodes, a revocation, takeovers and 9 pauses of 16 s.
+After each fault `chunks/` had 17 to 33 MB (measured once).
 
 | Wrong rule | Seeds that catch it |
 |---|---|

@@ -49,4 +49,4 @@ With the real command, on three cores of a machine at a load of 130 to 250, one 
 
 ## Open
 
-Chunks are never deleted while the job can be resumed, so a file that is rewritten often grows the store. There is no read-ahead.
+There is no read-ahead. The deletion of chunks came [later](chunk-collection.md).
