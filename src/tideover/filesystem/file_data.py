@@ -100,7 +100,9 @@ class FileData:
             known.session.has_read_pages = not self._context.is_restoring
         if (path := known.get_input_path()) is not None:
             size = min(size, known.attributes.size - offset)
-            return await self._context.host.read(path, offset, size) if size > 0 else b""
+            return (
+                await self._context.host.read_for_program(path, offset, size) if size > 0 else b""
+            )
         home = self._context.placement.get_home(inode)
         if self._context.is_restoring:
             return await self._read_without_peers(inode, home, offset, size)

@@ -171,7 +171,10 @@ class AgentState:
 
     def get_state(self) -> NodeState:
         """Return the part of the report that changes only on an event."""
-        instances = self._instances.values()
+        instances, directive = self._instances.values(), self.directive
+        has_published = (
+            directive.stopped_run_index is not None and not self.cache.is_publishing_commit
+        )
         return NodeState(
             plan=self.plan.header,
             instances=tuple(instance.report for instance in instances),
@@ -195,6 +198,7 @@ class AgentState:
             fault=self._fault,
             evidence_groups=tuple(self.evidence_ids.values()),
             lost_work=self._lost_work,
+            published_commit_id=directive.committed_id if has_published else None,
         )
 
     def create_report(self, state: NodeState | None, now: float) -> Report:

@@ -7,6 +7,10 @@ from tideover.protocol.identifiers import BundleKey
 from tideover.protocol.instructions import Output
 from tideover.protocol.messages import Directive, FetchOrder, LinkFailure, Refusal, Source
 
+OUTDATED_OUTPUT_MESSAGE = (
+    "output/ may lack the files' last versions, which `tideover export` reads from the checkpoint"
+)
+
 
 class CacheState:
     """Tracks which bundles this node holds, fetches, uploads and publishes.
@@ -39,6 +43,11 @@ class CacheState:
     def is_writing_to_store(self) -> bool:
         """Whether an upload or a publication is under way."""
         return bool(self.uploading or self.publishing)
+
+    @property
+    def is_publishing_commit(self) -> bool:
+        """Whether a publication other than the final one is under way."""
+        return not all(self.publishing.values())
 
     def is_fetching_from_peer(self, key: BundleKey) -> bool:
         """Return whether a fetch of the bundle is under way, and not one from the store."""

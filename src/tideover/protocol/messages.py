@@ -505,6 +505,7 @@ class NodeState(Value, frozen=True):
         refused_keys: The bundles of `refusals`, and of those that no retry has confirmed yet.
         evidence_groups: The groups of a failed job whose files the node is uploading.
         lost_work: The newest of all directives', for the next coordinator.
+        published_commit_id: During a stop, the directive's commit once this node has published it.
     """
 
     plan: PlanHeader = PlanHeader()
@@ -528,6 +529,7 @@ class NodeState(Value, frozen=True):
     fault: NodeFault | None = None
     evidence_groups: tuple[int, ...] = ()
     lost_work: LostWork = LostWork()
+    published_commit_id: str | None = None
 
     @property
     def is_saving_evidence(self) -> bool:

@@ -4,6 +4,7 @@ import math
 
 from tideover.protocol import events, history, instructions
 from tideover.protocol.agent import AgentState
+from tideover.protocol.cache import OUTDATED_OUTPUT_MESSAGE
 from tideover.protocol.coordinator.coordinator import Coordinator
 from tideover.protocol.election import ELECTION_READ_ID, Election
 from tideover.protocol.identifiers import NO_BALLOT, Epoch
@@ -308,6 +309,8 @@ class Node:
         is_busy = has_members or bool(self.agent.cache.publishing)
         if is_busy and now - self._ending_since < self._parameters.failure_timeout_seconds:
             return
+        if outcome and outcome.state == "stopped" and self.agent.cache.is_publishing_commit:
+            self._output.append(history.Problem(message=OUTDATED_OUTPUT_MESSAGE))
         self._exit(outcome.state if outcome else "dismissed", outcome)
 
     def _exit(self, reason: str, outcome: Outcome | None) -> None:

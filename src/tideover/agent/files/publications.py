@@ -22,7 +22,7 @@ from tideover.agent.files.chunk_repair import abandon_chunk, list_unusable_commi
 from tideover.agent.files.pacing import consume_in_background
 from tideover.agent.files.store_requests import PollDelay
 from tideover.checkpoint.piece import PieceLabel
-from tideover.errors import CorruptDataError
+from tideover.errors import CorruptDataError, StoreError
 from tideover.filesystem.content.chunks import DamagedChunkError
 from tideover.filesystem.content.piece import read_piece
 from tideover.filesystem.content.stored_records import get_record_prefix
@@ -42,11 +42,14 @@ from tideover.filesystem.publication.output_tree import OutputTree
 from tideover.filesystem.publication.publishers import RunningPublisher
 from tideover.filesystem.publication.temporary_files import publish_temporary_files
 from tideover.protocol import events, history
+from tideover.protocol.cache import OUTDATED_OUTPUT_MESSAGE
 from tideover.protocol.identifiers import Ballot, parse_epoch
 from tideover.protocol.messages import LogPosition
 from tideover.protocol.records import Record
+from tideover.store.base import StoreFullError
 from tideover.store.checkpoints import compute_bundle_digest
 from tideover.store.commit_log import CommitLog
+from tideover.store.keys import InvalidKeyError
 from tideover.store.throttle import TokenBucket
 from tideover.support.tasks import run_in_thread
 
@@ -54,6 +57,8 @@ from tideover.support.tasks import run_in_thread
 MAX_CPU_SHARE = 0.05
 MAX_LISTED_COUNT = 10
 SHARE_TIMEOUT_SECONDS = 30.0
+# A stop waits for the last publication, which therefore gives up after these limits.
+STOP_MANIFEST_TIMEOUT_SECONDS, MAX_STOP_FAILURE_COUNT = 30.0, 3
 
 Result = TypeVar("Result")
 
@@ -96,6 +101,7 @@ class FilePublications:
         self.collection = ChunkCollection(context, context.inbound.consume)
         self._segments: dict[bytes, bytes] = {}
         self._next_running_time = 0.0
+        self._stop_failure_count = 0
 
     def set_paused(self, is_paused: bool) -> None:
         """While `is_paused`, publications wait before their next chunk."""
@@ -276,17 +282,24 @@ class FilePublications:
             return commit is not None and commit.checkpoint_id == checkpoint_id and is_current()
 
         context, delay = self._context, PollDelay(self._context)
+        is_stopping = self._running_publisher.is_job_stopping
         tail = await context.call_store(self._log.read_tail)
         if tail and tail.newest_commit and tail.newest_commit.is_final:
             return  # This node would write alone what all groups are about to share.
         while time.monotonic() < self._next_running_time:
             if not await context.call_store(is_newest):
                 return
+            if await context.call_store(is_stopping):
+                break
             await delay.sleep()
+        deadline = time.monotonic() + STOP_MANIFEST_TIMEOUT_SECONDS
         while checkpoint_id not in (
             complete_ids := await context.call_store(self._list_complete_ids)
         ):
             if not await context.call_store(is_newest):
+                break
+            if time.monotonic() >= deadline and await context.call_store(is_stopping):
+                context.record(history.Problem(message=OUTDATED_OUTPUT_MESSAGE))
                 break
             await delay.sleep()
         earlier_ids = [
@@ -298,7 +311,7 @@ class FilePublications:
             return
         published_id = max(earlier_ids, key=parse_epoch)
         try:
-            commit = await context.call_store(self._write_files, published_id, is_current)
+            commit, error = await context.call_store(self._write_files, published_id, is_current)
         except _TreeDamageError:
             horizon = await context.call_store(
                 read_horizon, context.store, context.job_id, self._log
@@ -306,6 +319,10 @@ class FilePublications:
             if parse_epoch(published_id) < horizon:  # Another node has published a later commit.
                 raise SupersededError from None
             raise
+        if error is not None and await context.call_store(is_stopping):
+            context.record(history.Problem(message=f"{error}; {OUTDATED_OUTPUT_MESSAGE}"))
+        elif error is not None:
+            context.report_store_error(error)
         if commit is not None:
             self.collection.start_collection(published_id, commit)
 
@@ -321,14 +338,16 @@ class FilePublications:
         has_all_groups = len(last_ids) >= self._settings.group_count
         return min(last_ids.values(), key=parse_epoch) if has_all_groups else None
 
-    def _write_files(self, checkpoint_id: str, guard: Guard) -> PublishedCommit | None:
-        store, start_seconds, commit = self._context.store, time.thread_time(), None
+    def _write_files(
+        self, checkpoint_id: str, guard: Guard
+    ) -> tuple[PublishedCommit | None, StoreError | None]:
+        """Also return the error for which the files are left to a later commit."""
+        store, start_seconds, commit, error = self._context.store, time.thread_time(), None, None
         tree = self._read_tree(f"{self._running_prefix}/{checkpoint_id}")
         try:
             if tree is not None:
                 with _attribute_damage(tree):
-                    is_repeated = self._is_repeated(checkpoint_id)
-                    self._running_publisher.publish(tree, guard, is_repeated=is_repeated)
+                    error = self._publish_tree(tree, guard, self._is_repeated(checkpoint_id))
                 digests = tuple(item.bundle_digest for item in tree.manifests)
                 commit = PublishedCommit(digests, tree.list_references())
         finally:
@@ -337,7 +356,22 @@ class FilePublications:
         for name in store.list_directories(self._running_prefix):
             if parse_epoch(name) <= parse_epoch(checkpoint_id):
                 store.delete_prefix(f"{self._running_prefix}/{name}")
-        return commit
+        return commit, error
+
+    def _publish_tree(self, tree: OutputTree, guard: Guard, is_repeated: bool) -> StoreError | None:
+        """Give up in a full store, since only later commits can remove files and free chunks."""
+        try:
+            self._running_publisher.publish(tree, guard, is_repeated=is_repeated)
+        except StoreFullError as error:
+            return error
+        except InvalidKeyError:
+            raise
+        except StoreError as error:
+            self._stop_failure_count += self._running_publisher.is_job_stopping()
+            if self._stop_failure_count < MAX_STOP_FAILURE_COUNT:
+                raise
+            return error
+        return None
 
     def _read_tree(self, prefix: str) -> OutputTree | None:
         store = self._context.store

@@ -10,10 +10,11 @@ import msgspec
 
 from tideover.agent.context import NodeContext
 from tideover.agent.files.pacing import consume_in_background
-from tideover.errors import ConfigurationError, CorruptDataError
+from tideover.errors import ConfigurationError, CorruptDataError, ProgramError
 from tideover.filesystem import agent_messages as messages
 from tideover.filesystem.content.chunks import download_chunk, upload_chunk, verify_chunk
 from tideover.filesystem.content.disk_cache import CacheFile, Location
+from tideover.filesystem.inputs.code_files import is_code_cache
 from tideover.filesystem.inputs.inbox_copies import list_inbox
 from tideover.filesystem.inputs.registry import InputRegistry
 from tideover.filesystem.settings import FileServerSettings
@@ -139,7 +140,12 @@ class StoreRequests:
             case messages.GetDirectory(scope, path, name, is_private):
                 return self._get_registry(scope).get_directory(path, name, is_private=is_private)
             case messages.GetSpan(scope, path, entry, index, may_store):
-                return self._get_registry(scope).get_span(path, entry, index, may_store=may_store)
+                registry = self._get_registry(scope)
+                try:
+                    return registry.get_span(path, entry, index, may_store=may_store)
+                except ProgramError:
+                    if not is_code_cache(path):  # For a cache, the file server decides.
+                        raise
             case messages.FindSpans(scope, names):
                 return msgspec.msgpack.encode(self._get_registry(scope).filter_span_names(names))
             case messages.RecordSpans(scope, spans) if not self._is_shadow:

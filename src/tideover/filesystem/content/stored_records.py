@@ -26,6 +26,14 @@ def read_record(store: Store, key: str) -> bytes | None:
     )
 
 
+def read_optional_record(store: Store, key: str) -> bytes | None:
+    """Like `read_record`, for a record that only saves work. A damaged one gives None."""
+    try:
+        return read_record(store, key)
+    except CorruptDataError:
+        return None
+
+
 def put_record(store: Store, key: str, value: Any) -> None:
     store.put(key, _encode(value))
 

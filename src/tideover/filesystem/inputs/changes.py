@@ -30,7 +30,7 @@ from tideover.store.base import Store
 
 
 class _UsedInput(msgspec.Struct, frozen=True, array_like=True):
-    """A file with the digest of each span that was read, or a link or an empty file."""
+    """A file with the digest of each span that was used, if known, or a link."""
 
     path: bytes
     entry: InputEntry
@@ -68,6 +68,8 @@ def _has_changed(item: _UsedInput) -> bool:
             return True
         if (status.st_ctime_ns, status.st_mtime_ns) == (entry.ctime_ns, entry.mtime_ns):
             return False
+        if entry.size and not item.span_digests:
+            return status.st_mtime_ns != entry.mtime_ns
         with open(path, "rb", buffering=0) as file:
             blocks = range(-(-entry.size // BLOCK_BYTES))
             for index, digest in item.span_digests.items():
@@ -106,6 +108,9 @@ def _read_used_inputs(store: Store, job: JobDescription, output_id: str) -> list
                 span = msgspec.msgpack.decode(read_record(store, key) or b"", type=InputSpan)
             if span:
                 digests[index] = compute_digest(b"".join(span.digests))
+        if not digests and path.endswith(b".py") and path in found_paths:
+            # With valid bytecode in any cache, Python only calls `stat` on the source.
+            return _UsedInput(path, entry, dict(enumerate(entry.span_digests)))
         return _UsedInput(path, entry, digests) if digests else None
 
     def read_directory(owner: str, path: bytes, name: bytes) -> InputDirectory | None:

@@ -1,6 +1,7 @@
 """Records installed code in bulk, since a program loads hundreds of its files one after another.
 
-The names here decide only when a record is made. Every byte that a rank reads is verified.
+The names here decide when a record is made, and whether a changed file fails the read or the job.
+Every byte that a rank reads is verified.
 """
 
 import os
@@ -17,6 +18,10 @@ from tideover.filesystem.layout import BYTECODE_DIRECTORY_NAME
 MAX_NESTED_ENTRY_COUNT = 2000
 
 _LIBRARY_NAME = re.compile(rb".*\.so(\.\d+)*", re.DOTALL)
+# Python's bytecode, also below PYTHONPYCACHEPREFIX, and numba's index and data files.
+_CACHE_PATH = re.compile(
+    rb".*(\.cpython-\d+(\.opt-\d)?\.pyc|/__pycache__/[^/]*\.(pyc|nb[ic]))", re.S
+)
 _PACKAGE_MARKER = b"__init__.py"
 # Programs rarely import the tests of a package, and need few packages of a site's directory.
 _TEST_NAMES = (b"test", b"tests")
@@ -26,6 +31,11 @@ _ENVIRONMENT_MARKERS = (b"conda-meta", b"pyvenv.cfg")
 
 def is_bytecode_path(path: bytes) -> bool:
     return BYTECODE_DIRECTORY_NAME in path.split(b"/")
+
+
+def is_code_cache(path: bytes) -> bool:
+    """Return whether the reader of `path` compiles the source if that file is absent."""
+    return _CACHE_PATH.fullmatch(path) is not None
 
 
 def _is_code_name(name: bytes) -> bool:

@@ -19,6 +19,7 @@ from tideover.filesystem.content.extents import BLOCK_BYTES, split_range
 from tideover.filesystem.content.shared_calls import SharedCalls
 from tideover.filesystem.inputs.code_files import (
     is_bytecode_path,
+    is_code_cache,
     is_in_environment,
     is_installed_code,
 )
@@ -39,6 +40,7 @@ from tideover.filesystem.inputs.records import (
 from tideover.filesystem.inputs.registry import MAX_UNCOORDINATED_GROUP_COUNT
 from tideover.filesystem.inputs.scanner import read_span, scan_directory
 from tideover.filesystem.layout import is_private_path
+from tideover.filesystem.records import raise_errno
 from tideover.filesystem.settings import SHARED_MEMORY_DIRECTORY, FileServerSettings
 from tideover.filesystem.waits import Waits
 
@@ -207,6 +209,18 @@ class HostView:
         ]
         return b"".join(parts)
 
+    async def read_for_program(self, path: bytes, offset: int, size: int) -> bytes:
+        """Like `read`. A code cache whose recorded bytes are lost fails as an absent one would.
+
+        Each machine has its own, so the user could not restore that of a reclaimed machine.
+        """
+        try:
+            return await self.read(path, offset, size)
+        except ProgramError:
+            if is_code_cache(path):
+                raise_errno(errno.ENOENT)
+            raise
+
     async def _find_entry(self, path: bytes) -> InputEntry | None:
         parent, name = os.path.split(path)
         if not name:
@@ -355,7 +369,8 @@ class HostView:
         return messages.GetSpan(self.scope, *key, may_store)
 
     async def _load_span(self, key: _SpanKey) -> InputSpan:
-        data = await self._call_agent(self._create_span_request(key))
+        if not (data := await self._call_agent(self._create_span_request(key))):
+            raise create_input_error(key[0], "differs on this node")
         span = msgspec.msgpack.decode(data, type=InputSpan)
         used = self._records.spans.get(get_span_name(*key))
         # Another group's private file of this name, size and time may have other bytes.

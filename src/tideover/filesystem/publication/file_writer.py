@@ -18,7 +18,7 @@ from tideover.filesystem.content.chunks import get_chunk_key
 from tideover.filesystem.publication.manifests import map_in_threads
 from tideover.filesystem.publication.output_tree import OutputTree, Part
 from tideover.filesystem.publication.progress import Progress, ProgressLog
-from tideover.store.base import GuardedFile, SharedUpload, Store, UploadEndedError
+from tideover.store.base import GuardedFile, SharedUpload, Store, StoreFullError, UploadEndedError
 from tideover.store.contents import InvalidSourceError, ObjectRange
 from tideover.store.keys import InvalidKeyError
 from tideover.store.output_access import OUTPUT_DIRECTORY_NAME
@@ -108,13 +108,18 @@ class FileWriter:
         self._read_lock, self._buffer_condition = threading.Lock(), threading.Condition()
         self._buffer_sizes: list[int] = []
         self._error: BaseException | None = None
+        self._upload_names: set[str] = set()
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
+        """Partial uploads must not keep the store full: no commit or stop could be recorded."""
         self._transfers.shutdown(cancel_futures=True)
         self._reads.shutdown(cancel_futures=True)
+        if isinstance(error, StoreFullError):
+            names = {upload.name for upload in self._log.state.uploads.values()}
+            self._store.delete_incomplete_writes(names | self._upload_names)
 
     def write_files(self, paths: Iterable[str], new_paths: Set[str] = frozenset()) -> set[str]:
         """Return the paths that are not surely written. `new_paths` are probably absent."""
@@ -147,6 +152,7 @@ class FileWriter:
     def write_parts(self, path: str, upload: SharedUpload, indices: Iterable[int]) -> None:
         """Write the parts that the log lacks, until the upload has ended."""
         has_ended = threading.Event()
+        self._upload_names.add(upload.name)
 
         def write_part(index: int) -> None:
             if has_ended.is_set():
@@ -208,6 +214,7 @@ class FileWriter:
         with contextlib.suppress(InvalidKeyError):
             if upload := self.create_upload(path):
                 self._add_progress(Progress(uploads={label: upload}))
+                self._log.save_progress()  # Only a recorded upload is deleted after a node's loss.
                 self._finish_upload(path, upload)
                 return
             key, file = get_output_key(path), self._tree.files[path]

@@ -49,6 +49,7 @@ class FinalPublisher:
         self._output_id, self._guard = output_id, guard
         self._prefix = f"{get_record_prefix(job_id)}/publications/{output_id}"
         self._combined_log = ProgressLog(store, f"{self._prefix}/progress")
+        self._correction_log = ProgressLog(store, f"{self._prefix}/corrections")
         self._share_logs: dict[int, ProgressLog] = {}
 
     def read_plan(self) -> FinalPlan | None:
@@ -91,6 +92,7 @@ class FinalPublisher:
             failed_paths |= different_paths - whole_paths
             log.add_progress(Progress(failed_paths=failed_paths, finished_shares={index}))
         log.save_progress()
+        self._combined_log.state.merge(log.state)  # The store may have damaged the records.
 
     def poll_shares(self, plan: FinalPlan) -> tuple[list[int], bool]:
         """Return the unfinished shares, and whether any has progressed since the last call."""
@@ -171,8 +173,10 @@ class FinalPublisher:
 
     def _correct_files(self, wrong_paths: set[str], unsure_paths: set[str]) -> None:
         """Write alone what a fault has left. Raise for the first key that the store rejects."""
-        store, tree = self._store, self._tree
-        with self._open_writer(ProgressLog(store, f"{self._prefix}/corrections")) as writer:
+        store, tree, log = self._store, self._tree, self._correction_log
+        # A repetition continues the uploads, and trusts nothing else.
+        log.state = Progress(uploads=log.state.uploads, part_tags=log.state.part_tags)
+        with self._open_writer(log) as writer:
             ranges = (
                 item for path in unsure_paths for item in split_file(path, tree.get_size(path))
             )

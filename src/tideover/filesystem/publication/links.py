@@ -4,9 +4,9 @@ import os
 import stat
 from collections.abc import Callable, Iterable
 
-from tideover.filesystem.inputs.records import SPAN_BYTES, InputEntry
+from tideover.filesystem.inputs.records import SPAN_BYTES, InputEntry, is_below
 from tideover.filesystem.manifest import PublishedFile
-from tideover.filesystem.settings import OUTPUT_DIRECTORY
+from tideover.filesystem.settings import OUTPUT_DIRECTORY, FileServerSettings
 
 MAX_LINK_COUNT = 40  # As in Linux.
 # Run scripts link whole data sets, so only small inputs are copied, up to this total.
@@ -16,7 +16,9 @@ _IMAGE_ROOT = b"/proc/self/fd/1003/"
 
 
 def resolve_links(
-    files: Iterable[PublishedFile], find_input: Callable[[bytes], InputEntry | None]
+    files: Iterable[PublishedFile],
+    find_input: Callable[[bytes], InputEntry | None],
+    settings: FileServerSettings,
 ) -> tuple[dict[bytes, PublishedFile], dict[bytes, bytes | None]]:
     """Return the regular file for each path, and the resolved target of each other link."""
     by_path = {file.path: file for file in files if b"/__pycache__/" not in file.path}
@@ -43,12 +45,24 @@ def resolve_links(
         if target in sources:
             sources[path] = sources[target]
         elif (
-            entry
+            target
+            and entry
             and entry.is_readable
+            and not _may_be_secret(target, entry, settings)
             and entry.size <= min(SPAN_BYTES, MAX_LINKED_INPUT_BYTES - input_bytes)
         ):
             input_bytes += entry.size
-            sources[path] = PublishedFile(path, 0, entry.mode, entry.size, 0, b"", 0, {}, target)
+            attributes = entry.mode, entry.size, entry.mtime_ns
+            sources[path] = PublishedFile(path, 0, *attributes, b"", 0, {}, target)
         else:
             other_links[path] = target
     return sources, other_links
+
+
+def _may_be_secret(path: bytes, entry: InputEntry, settings: FileServerSettings) -> bool:
+    """A copy would have the access rights of `output/`, and a link keeps those of `path`."""
+    home_prefix = os.fsencode(f"{settings.home_directory}/.")
+    shared_paths = list(map(os.fsencode, settings.shared_directories))
+    if path.startswith(home_prefix):  # Also if the launch directory is the home directory.
+        return not is_below(path, (item for item in shared_paths if item.startswith(home_prefix)))
+    return not (is_below(path, shared_paths) or entry.mode & (stat.S_IRGRP | stat.S_IROTH))

@@ -1,5 +1,6 @@
 """The output files of one checkpoint, put together from all groups' manifests."""
 
+import contextlib
 import functools
 import os
 import stat
@@ -8,6 +9,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from tideover.errors import ProgramError
 from tideover.filesystem.content.chunk_ids import get_digest
 from tideover.filesystem.content.chunks import compute_digest, download_chunk
 from tideover.filesystem.content.extents import (
@@ -21,7 +23,7 @@ from tideover.filesystem.content.extents import (
 )
 from tideover.filesystem.content.piece import GroupManifest
 from tideover.filesystem.inputs.code_files import is_bytecode_path
-from tideover.filesystem.inputs.records import InputEntry
+from tideover.filesystem.inputs.records import SPAN_BLOCK_COUNT, InputEntry
 from tideover.filesystem.inputs.registry import InputRegistry
 from tideover.filesystem.manifest import (
     STRIPE_BYTES,
@@ -42,6 +44,8 @@ from tideover.filesystem.publication.paths import (
 from tideover.filesystem.settings import FileServerSettings
 from tideover.filesystem.tables import TableSet
 from tideover.store.base import Bytes, FileAttributes, Store, SymbolicLink
+from tideover.store.keys import InvalidKeyError
+from tideover.store.output_access import OUTPUT_DIRECTORY_NAME
 
 CACHED_CHUNK_COUNT = 16
 KEY_PREFIX_BYTES = len("unknown-output/")  # The longest directory that an output file can be in.
@@ -220,7 +224,7 @@ class OutputTree(FileContents):
         files = self.list_files()
         self._directories = {file.path: file for file in files if stat.S_ISDIR(file.mode)}
         self._max_path_bytes = store.max_key_bytes - KEY_PREFIX_BYTES
-        sources, links = resolve_links(files, self._find_unchanged_input)
+        sources, links = resolve_links(files, self._find_unchanged_input, settings)
         prefixes = tuple(os.fsencode(f"{path}/") for path in settings.unpublished_directories)
         self._links = {path: item for path, item in links.items() if not path.startswith(prefixes)}
         self._link_times = {file.path: file.mtime_ns for file in files if file.path in links}
@@ -277,6 +281,40 @@ class OutputTree(FileContents):
             links[name] = SymbolicLink(target, self._link_times[path])
             omitted_paths.remove(path)
         return links, sorted(omitted_paths)
+
+    def read_part(self, part: Part) -> bytes:
+        """The user may have removed an input that the job has renamed or partly changed."""
+        try:
+            return super().read_part(part)
+        except ProgramError:
+            if (data := self.read_published_input(part)) is None:
+                raise
+            return data
+
+    def read_published_input(self, part: Part) -> bytes | None:
+        """Return a part of an input from `output/`, if a block there has the input's digest."""
+        inputs, (index, start) = self._inputs, divmod(part.offset, BLOCK_BYTES)
+        if (entry := inputs.find_status(part.input_path)) is None:
+            return None
+        if (span := inputs.find_span(part.input_path, entry, index // SPAN_BLOCK_COUNT)) is None:
+            return None
+        size = min(BLOCK_BYTES, entry.size - index * BLOCK_BYTES)
+        for name in self._names_by_input.get(part.input_path, ()):
+            with contextlib.suppress(InvalidKeyError):
+                key = f"{OUTPUT_DIRECTORY_NAME}/{name}"
+                block = self._store.get_range(key, index * BLOCK_BYTES, size)
+                if compute_digest(block) == span.digests[index % SPAN_BLOCK_COUNT]:
+                    return block[start : start + part.size]
+        return None
+
+    @functools.cached_property
+    def _names_by_input(self) -> dict[bytes, list[str]]:
+        names: dict[bytes, list[str]] = {}
+        for name, file in self._sources.items():
+            base = self._bases[file.home_group].get(file.inode)
+            if path := file.host_path or (base and base.path):
+                names.setdefault(path, []).append(name)
+        return names
 
     def get_size(self, path: str) -> int:
         return self._sources[path].size

@@ -6,7 +6,7 @@ import uuid
 
 import msgspec
 
-from tideover.filesystem.content.stored_records import put_record, read_record
+from tideover.filesystem.content.stored_records import put_record, read_optional_record
 from tideover.filesystem.publication.manifests import RECORD_THREAD_COUNT, map_in_threads
 from tideover.store.base import SharedUpload, Store
 
@@ -50,10 +50,10 @@ class ProgressLog:
         self._lock, self._save_lock = threading.Lock(), threading.Lock()
 
     def load_records(self) -> bool:
-        """Return whether there was a new record, also in a subdirectory."""
+        """Return whether there was a new record, also in a subdirectory. Skip damaged ones."""
         keys = set(self._store.list_keys(self._prefix)) - self._known_keys
         records = map_in_threads(
-            lambda key: read_record(self._store, key), keys, RECORD_THREAD_COUNT
+            lambda key: read_optional_record(self._store, key), keys, RECORD_THREAD_COUNT
         )
         with self._lock:
             for data in filter(None, records):

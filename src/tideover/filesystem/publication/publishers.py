@@ -79,7 +79,7 @@ class RunningPublisher:
         self._histories = {
             path: item for path, item in self._histories.items() if path in tree.files
         }
-        is_stopping = functools.cache(self._is_job_stopping)
+        is_stopping = functools.cache(self.is_job_stopping)
         due_paths = {
             path
             for path, file in tree.files.items()
@@ -118,10 +118,14 @@ class RunningPublisher:
     @functools.cached_property
     def _upload_log(self) -> ProgressLog:
         """A resume continues no upload, since a backup may have records of parts that it lacks."""
-        tail = CommitLog(self._store).read_tail()
-        prefix = f"{get_record_prefix(self._job_id)}/uploads/{tail.run_index if tail else 0}"
-        log = ProgressLog(self._store, prefix)
-        log.load_records()
+        store, prefix = self._store, f"{get_record_prefix(self._job_id)}/uploads"
+        run_index = tail.run_index if (tail := CommitLog(store).read_tail()) else 0
+        for name in store.list_directories(prefix):
+            if int(name) < run_index:
+                (log := ProgressLog(store, f"{prefix}/{name}")).load_records()
+                store.delete_incomplete_writes(item.name for item in log.state.uploads.values())
+                log.clear_records()
+        (log := ProgressLog(store, f"{prefix}/{run_index}")).load_records()
         return log
 
     def _get_upload_label(self, tree: OutputTree, path: str) -> str:
@@ -145,7 +149,7 @@ class RunningPublisher:
         suffix = b" %o %d" % file.attributes if self._store.has_file_attributes else b""
         return file.version + suffix
 
-    def _is_job_stopping(self) -> bool:
+    def is_job_stopping(self) -> bool:
         tail = CommitLog(self._store).read_tail()
         return tail is not None and (tail.stop_request_index is not None or tail.kind == "stop")
 

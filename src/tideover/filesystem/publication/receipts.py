@@ -9,7 +9,11 @@ import uuid
 
 import msgspec
 
-from tideover.filesystem.content.stored_records import get_record_prefix, put_record, read_record
+from tideover.filesystem.content.stored_records import (
+    get_record_prefix,
+    put_record,
+    read_optional_record,
+)
 from tideover.filesystem.publication.manifests import map_in_threads
 from tideover.store.base import Store
 
@@ -24,8 +28,8 @@ def append_receipt(store: Store, job_id: str, versions: dict[str, bytes]) -> Non
 
 
 def read_receipts(store: Store, job_id: str) -> dict[str, bytes]:
-    """Return the last version of each announced path."""
+    """Return the last version of each announced path. A damaged receipt counts as absent."""
     keys, versions = store.list_keys(f"{get_record_prefix(job_id)}/receipts"), {}
-    for data in filter(None, map_in_threads(lambda key: read_record(store, key), keys)):
+    for data in filter(None, map_in_threads(lambda key: read_optional_record(store, key), keys)):
         versions.update(msgspec.msgpack.decode(data, type=dict[str, bytes]))
     return versions

@@ -101,6 +101,17 @@ class Finish:
         """Return whether the store must get the final state before the job may finish."""
         return self._describe_final_state() == "flushing"
 
+    def is_stop_publishing(self) -> bool:
+        """Return whether a stop waits for its files in `output/`. A notice or a loss ends that."""
+        newest, environment = self._log.tail.newest_commit, self._environment
+        if newest is None or newest.is_final or self._termination.outcome != Outcome("stopped"):
+            return False
+        owners = list(map(self._map.get_owner, environment.groups))
+        own_member = self._members.by_node.get(environment.leader.node_id)
+        return all(item and item.is_safe for item in (own_member, *owners)) and any(
+            item and item.state.published_commit_id != newest.checkpoint_id for item in owners
+        )
+
     def order_publication(self, commit: Commit) -> None:
         """Publish the output commit, and finish the job when all of it is published."""
         published = self._published_groups[commit.checkpoint_id]

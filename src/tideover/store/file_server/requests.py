@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import logging
+import math
 import os
 import re
 import time
@@ -57,6 +58,8 @@ from tideover.store.throttle import FairThrottle
 LIST_PAGE_SIZE = 10_000  # Each page reads and sorts the whole directory.
 _BODY_TIMEOUT_SECONDS = 120
 _SEND_TIMEOUT_SECONDS = 600
+# The client's TCP_USER_TIMEOUT ends a connection whose window stays closed for 30 s.
+_MAX_READ_PAUSE_SECONDS = 5
 _MAX_DOCUMENT_SIZE = 128 * MAX_PART_COUNT
 _DISK_BLOCK_SIZE = 1 << 20
 _COPY_HEADER = "x-amz-copy-source"
@@ -389,8 +392,11 @@ class RequestHandler:
         self._check_repetition()  # Another attempt may have finished during a slow body.
 
     async def _receive_blocks(self) -> AsyncIterator[list[bytes]]:
-        """Yield the body at the throttled rate, in blocks that are worth a disk operation."""
-        content = self._request.content
+        """Yield the body at the throttled rate, in blocks that are worth a disk operation.
+
+        At a very low rate, the reads run ahead of the throttle, and the body's end waits for it.
+        """
+        content, uncounted_size = self._request.content, 0
         while not content.at_eof():
             chunks, block_size = [], 0
             async with asyncio.timeout(_BODY_TIMEOUT_SECONDS):
@@ -398,11 +404,18 @@ class RequestHandler:
                     # Unlike `read`, `readchunk` does not copy on the event loop.
                     chunks.append((await content.readchunk())[0])
                     block_size += len(chunks[-1])
-            while block_size:
-                quantum_size = min(block_size, self._get_quantum_size())
-                await self._consume(quantum_size)
-                block_size -= quantum_size
+            deadline = time.monotonic() + _MAX_READ_PAUSE_SECONDS
+            uncounted_size = await self._consume_until(uncounted_size + block_size, deadline)
             yield chunks
+        await self._consume_until(uncounted_size, math.inf)
+
+    async def _consume_until(self, byte_count: int, deadline: float) -> int:
+        """Return the part of `byte_count` that the throttle has not admitted by `deadline`."""
+        while byte_count and time.monotonic() < deadline:
+            quantum_size = min(byte_count, self._get_quantum_size())
+            await self._consume(quantum_size)
+            byte_count -= quantum_size
+        return byte_count
 
     def _get_upload(self, bucket: Bucket, key: str) -> MultipartUpload:
         upload = self._state.uploads.get(self._request.query["uploadId"])
