@@ -130,7 +130,7 @@ class PlainHost:
         statuses = [(name, await self.get_status(os.path.join(path, name))) for name in names]
         return [(name, status.mode) for name, status in statuses if status]
 
-    async def read(self, path, offset, size):
+    async def read_for_program(self, path, offset, size):
         with open(path, "rb") as file:
             return os.pread(file.fileno(), size, offset)
 
