@@ -5,7 +5,7 @@
 - **Cause:** Signatures were compared only by a receive or in a long wait, and two roots only send. The vector collectives' signature had neither a size nor a type.
 - **Fix:** After its barrier, `MPI_Finalize` reads all links, and stops the job if a collective's message is unreceived. `Gatherv`, `Scatterv` and `Allgatherv` compare the sizes of their numbers.
   Blocks with the expected bytes (RANK-301), types of equal size, bytes, structs and empty blocks still match, since programs that work under `mpiexec` rely on that.
-- **Limit:** A stray message that is still in flight after that barrier is not seen. The job then ends as under `mpiexec`.
+- **Limit:** A stray message that is still in flight after that barrier is not seen. The job then ends as under `mpiexec` (`test_two_roots_stop_the_job_while_their_messages_are_in_flight`).
 - **Cost:** A few instructions in each of those three collectives.
 - **Test:** `tests/mpi/test_library_behavior.py`, `test_mismatched_collectives_stop_the_job`
 

@@ -34,3 +34,14 @@ def test_other_user_can_change_the_group_but_not_the_owner(job):
     job.start(*OPTIONS, "sh", "-ec", script, prefix=prefix)
     job.finish()
     assert job.read_output()["result"].endswith(b"Operation not permitted\n")
+
+
+def test_new_directory_inherits_the_set_group_id_bit(job):
+    """FILE-701"""
+    (job.directory / "input").mkdir()
+    (job.directory / "input").chmod(0o2755)
+    script = "umask 22; mkdir own; chmod g+s own; mkdir -p input/a/b own/a plain; touch own/file"
+    script += "; stat -c %a input/a/b own/a plain own/file"
+    job.start(*OPTIONS, "sh", "-ec", script)
+    job.finish()
+    assert job.launcher.stdout.split() == ["2755", "2755", "755", "644"]

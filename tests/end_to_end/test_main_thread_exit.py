@@ -55,6 +55,55 @@ int main(void) {
     pthread_exit(NULL);
 }
 """
+# Prints how many children had another exit code than 5. The delays vary the order of the two ends.
+RACING_CHILDREN = r"""
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+static pthread_t main_thread;
+static int delay_microseconds;
+
+static void *execute_shell(void *argument) {
+    usleep(delay_microseconds);
+    execl("/bin/sh", "sh", "-c", "exit 5", NULL);
+    abort();
+}
+
+/* Each thread joins its predecessor. The tracer sees the end of the main thread first. */
+static void *exit_last(void *predecessor) {
+    pthread_t thread;
+    pthread_join((pthread_t)predecessor, NULL);
+    if ((pthread_t)predecessor != main_thread) syscall(SYS_exit, 5);
+    pthread_create(&thread, NULL, exit_last, (void *)pthread_self());
+    return NULL;
+}
+
+int main(int count, char **arguments) {
+    int status, wrong_count = 0;
+    pthread_t thread;
+    for (int index = 0; index < atoi(arguments[2]); index++) {
+        delay_microseconds = index * 37 % 1500;
+        if (!fork()) {
+            main_thread = pthread_self();
+            void *(*run)(void *) = strcmp(arguments[1], "exec") ? exit_last : execute_shell;
+            pthread_create(&thread, NULL, run, (void *)main_thread);
+            pthread_exit(NULL);
+        }
+        wait(&status);
+        wrong_count += status != 5 << 8;
+    }
+    printf("%d\n", wrong_count);
+}
+"""
+
+
+@pytest.mark.parametrize(("ending", "child_count"), [("exec", 500), ("exit", 20)])
+def test_last_thread_decides_the_exit_code(job, ending, child_count):
+    """RANK-701 and RANK-702"""
+    executable = compile_source(job.directory, RACING_CHILDREN)
+    job.start("-n", 1, "--spares", 0, *gated.LONG_FAILURE_TIMEOUT, executable, ending, child_count)
+    job.finish()
+    assert job.launcher.stdout == "0\n"
 
 
 @pytest.mark.parametrize("ending", ["return", "system call"])

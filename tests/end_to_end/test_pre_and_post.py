@@ -76,6 +76,7 @@ def test_resume_accepts_a_corrected_post_command(job):
     options = ["-n", 1, "--spares", 0, *gated.LONG_FAILURE_TIMEOUT]
     program = ["sh", "-c", "echo 1 >result"]
     assert job.start(*options, "--post", "cp misspelled merged", *program).wait() == 1
+    assert "also with a corrected --post" in job.launcher.stderr
     job.start(*options, "--post", "cp result merged", *program)
     job.finish()
     assert job.read_output() == {"result": b"1\n", "merged": b"1\n"}

@@ -126,6 +126,8 @@ def run_program(
             print_message(f"the same command resumes it; {advice}")
         elif settings.is_fresh:
             print_message("to resume the job, omit --fresh, which would discard it")
+        elif outcome.message.startswith("the --post command "):
+            print_message("the same command resumes it, also with a corrected --post")
         else:
             print_message(
                 "the same command resumes it with the inputs that it first read; to start again "

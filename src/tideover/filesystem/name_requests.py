@@ -264,6 +264,7 @@ class NameRequests:
 
     async def _handle_mkdir(self, request: Request) -> bytes:
         mode = stat.S_IMODE(*fuse.UINT32.unpack_from(request.body)) | stat.S_IFDIR
+        mode |= self._kernel[request.inode].attributes.mode & stat.S_ISGID
         return await self._create_inode(
             request, (request.inode, _split_names(request.body, 8)[0]), mode
         )

@@ -9,14 +9,15 @@ import contextlib
 import ctypes
 from collections.abc import Mapping
 
-from tideover.support.libc import Call, call_kernel, read_memory, write_memory
+from tideover.support.libc import Call, call_kernel
 from tideover.tracing import arch, ptrace, waits
 from tideover.tracing.arch import Registers
 from tideover.tracing.injected_calls import inject_calls
 from tideover.tracing.statuses import StatusQueue
 from tideover.tracing.tracee import Tracee
 
-_PR_GET_TID_ADDRESS, _FUTEX_WAKE, _FUTEX_WAIT_PRIVATE = 40, 1, 128
+_PR_GET_TID_ADDRESS, _FUTEX_WAKE_OP, _FUTEX_WAIT_PRIVATE = 40, 5, 128
+_STORE_ZERO = 0  # FUTEX_OP(FUTEX_OP_SET, 0, FUTEX_OP_CMP_EQ, 0)
 _ALL_SIGNALS = (1 << 64) - 1
 
 
@@ -24,11 +25,17 @@ def begin_exit(
     statuses: StatusQueue, tracees: Mapping[int, Tracee], tracee: Tracee, registers: Registers
 ) -> None:
     """`tracee` is in the seccomp stop of exit(2)."""
-    if tracee.tid != tracee.pid or not (others := _list_other_threads(tracees, tracee.pid)):
+    if tracee.tid != tracee.pid:
+        tracee.is_exiting, leader = True, tracees.get(tracee.pid)
+        if leader and leader.is_exit_deferred and _are_others_exiting(tracees, tracee.pid):
+            # A process has the status of its last thread, which must not be the deferred one.
+            arch.write_registers(tracee.tid, registers._replace(call_number=Call.EXIT_GROUP))
+        return
+    if not (others := _list_other_threads(tracees, tracee.pid)):
         return
     if tracee.is_exit_deferred:
-        address = registers.instruction_pointer & ~3  # No thread changes or wakes this word.
-        value = int.from_bytes(read_memory(tracee.tid, address, 4), "little")
+        address = registers.instruction_pointer & ~7  # No thread changes or wakes this word.
+        value = ctypes.c_uint32(ptrace.read_word(tracee.tid, address)).value
         tracee.replace_arguments(registers, (address, _FUTEX_WAIT_PRIVATE, value, 0), Call.FUTEX)
     elif not _has_robust_mutex(tracee.tid):  # Only a real exit hands it on.
         _notify_joining_thread(statuses, tracee, registers)
@@ -52,14 +59,14 @@ def _list_other_threads(tracees: Mapping[int, Tracee], pid: int) -> list[Tracee]
     return [item for item in tracees.values() if item.pid == pid != item.tid]
 
 
+def _are_others_exiting(tracees: Mapping[int, Tracee], pid: int) -> bool:
+    return all(item.is_exiting for item in _list_other_threads(tracees, pid))
+
+
 def _interrupt_thread(tracee: Tracee) -> None:
     if not tracee.is_held:
         with contextlib.suppress(ProcessLookupError):
             tracee.interrupt()
-
-
-def _read_address(tid: int, address: int) -> int:
-    return ctypes.c_uint64.from_buffer_copy(read_memory(tid, address, 8)).value
 
 
 def _has_robust_mutex(tid: int) -> bool:
@@ -67,7 +74,7 @@ def _has_robust_mutex(tid: int) -> bool:
     head, size = ctypes.c_uint64(), ctypes.c_uint64()
     try:
         call_kernel(Call.GET_ROBUST_LIST, tid, ctypes.addressof(head), ctypes.addressof(size))
-        return bool(head.value) and _read_address(tid, head.value) != head.value
+        return bool(head.value) and ptrace.read_word(tid, head.value) != head.value
     except OSError:
         return True
 
@@ -79,7 +86,5 @@ def _notify_joining_thread(statuses: StatusQueue, tracee: Tracee, registers: Reg
         run_call(Call.GETPID)  # This ends at the exit of the skipped call.
         if run_call(Call.PRCTL, _PR_GET_TID_ADDRESS, output_address) == 0:
             run_call(Call.SET_TID_ADDRESS, 0)
-            with contextlib.suppress(OSError):
-                address = _read_address(tracee.tid, output_address)
-                write_memory(tracee.tid, address, bytes(4))
-                run_call(Call.FUTEX, address, _FUTEX_WAKE, 1)
+            address = ptrace.read_word(tracee.tid, output_address)
+            run_call(Call.FUTEX, address, _FUTEX_WAKE_OP, 1, 0, address, _STORE_ZERO)

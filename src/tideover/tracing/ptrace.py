@@ -24,6 +24,7 @@ _view, _vector = memoryview(_buffer).cast("B"), (ctypes.c_uint64 * 2)(ctypes.add
 
 
 class Request(enum.IntEnum):
+    PEEKDATA = 2
     CONT = 7
     SINGLESTEP = 9
     DETACH = 17
@@ -86,6 +87,11 @@ def read_signal_mask(tid: int) -> int:
 
 def write_signal_mask(tid: int, mask: int) -> None:
     send_request(Request.SETSIGMASK, tid, 8, mask.to_bytes(8, "little"))
+
+
+def read_word(tid: int, address: int) -> int:
+    """Unlike process_vm_readv(2), this fails if another thread's exec has taken over `tid`."""
+    return int.from_bytes(_read_data(Request.PEEKDATA, tid, address, 8), "little")
 
 
 def read_event_message(tid: int) -> int:

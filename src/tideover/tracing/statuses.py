@@ -8,7 +8,7 @@ from collections import deque
 from collections.abc import Callable, Container
 
 from tideover.support.libc import open_signal_descriptor
-from tideover.tracing.ptrace import WAIT_ALL
+from tideover.tracing.ptrace import WAIT_ALL, Event
 
 
 class StatusQueue:
@@ -36,7 +36,15 @@ class StatusQueue:
                 if result.si_code != os.CLD_TRAPPED:
                     prepare_reaping(result.si_pid)
                 if (entry := os.waitpid(result.si_pid, WAIT_ALL | os.WNOHANG))[0]:
-                    self.entries.append(entry)
+                    self._add_entry(*entry)
+
+    def _add_entry(self, tid: int, status: int) -> None:
+        """An unhandled stop before an exec is that of a main thread, which the exec has ended."""
+        if status >> 16 == Event.EXEC:
+            for entry in list(self.entries):
+                if entry[0] == tid and os.WIFSTOPPED(entry[1]):
+                    self.entries.remove(entry)
+        self.entries.append((tid, status))
 
     def wait_until_readable(self, timeout_seconds: float) -> bool:
         poller = select.poll()
@@ -58,7 +66,7 @@ class StatusQueue:
                 return entry
         # The death of a main thread is reported only after its other threads have been reaped.
         while (entry := os.waitpid(-1, WAIT_ALL))[0] not in tids:
-            self.entries.append(entry)
+            self._add_entry(*entry)
         return entry
 
     def peek_stop_code(self, tid: int) -> int:

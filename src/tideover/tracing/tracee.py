@@ -64,6 +64,7 @@ class Tracee:
         is_interrupted: Whether PTRACE_INTERRUPT has been sent since its last stop.
         is_group_stopped: Whether a stop signal of the program has stopped its process.
         is_appending: Whether the file server has been told that its call is an append.
+        is_exiting: Whether it is no main thread, and has called exit(2).
         is_exit_deferred: Whether it is a main thread that sleeps in place of its exit.
         vfork_child: The process for whose exec or exit the thread waits.
         may_be_woken: Whether an interrupt, or a signal that another thread has dequeued, can end
@@ -74,7 +75,7 @@ class Tracee:
     def __init__(self, pid: int, tid: int) -> None:
         self.pid, self.tid = pid, tid
         self.is_held = self.is_interrupted = self.is_group_stopped = False
-        self.is_appending = self.is_exit_deferred = False
+        self.is_appending = self.is_exiting = self.is_exit_deferred = False
         self.vfork_child: int | None = None
         self.may_be_woken = self.has_repeated_entry = False
         self.wait: Wait | None = None

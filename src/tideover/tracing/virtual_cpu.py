@@ -187,9 +187,11 @@ def run_to_call_exit(statuses: StatusQueue, pid: int) -> bool:
     has_discarded = False
     while True:
         ptrace.send_request(ptrace.Request.SYSCALL, pid)
-        if not os.WIFSTOPPED(status := statuses.take_status(pid)):
+        status = statuses.take_status(pid)
+        # The exec of another thread ends a main thread too, and takes over its id.
+        if not os.WIFSTOPPED(status) or status >> 16 == ptrace.Event.EXEC:
             statuses.entries.append((pid, status))
-            raise ProcessLookupError(f"process {pid} ended with wait status {status:#x}")
+            raise ProcessLookupError(f"thread {pid} ended with wait status {status:#x}")
         if status >> 8 == ptrace.SYSTEM_CALL_SIGNAL and ptrace.is_system_call_exit(pid):
             return has_discarded
         if status >> 8 == signal.SIGSTOP:
