@@ -34,7 +34,7 @@ A stale server or publisher would take a deleted chunk for [damage](damaged-chun
 No commit of any record, no current instance and no publication may need a key whose deletion was ever requested. All of 650 random scenarios passed, and about half of their chunks were deleted.
 
 One real job of two nodes with `--keep 3` wrote 2.8 GB to restart files and read them back, through two losses of both nodes, a revocation, takeovers and 9 pauses of 16 s.
-After each fault `chunks/` had 17 to 33 MB (measured once).
+At each fault `chunks/` had 17 to 33 MB (measured once).
 
 | Wrong rule | Seeds that catch it |
 |---|---|

@@ -21,8 +21,8 @@ def test_load_does_not_decode_the_rows_of_unused_files(tmp_path):
     assert run_storage_job(tmp_path, count_decoded_rows) < block_count // 2
 
 
-@pytest.mark.xfail(strict=True, reason="KB-53: at the finish each node decodes all names")
-def test_groups_decode_only_their_share_of_the_names(tmp_path, monkeypatch):
+@pytest.mark.xfail(strict=True, reason="KB-53: at the finish the first node decodes all names")
+def test_no_group_decodes_all_names(tmp_path, monkeypatch):
     group_count, file_count, decoded_counts = 8, 64, []
     list_files = FileContents.list_files
 
@@ -39,4 +39,4 @@ def test_groups_decode_only_their_share_of_the_names(tmp_path, monkeypatch):
 
     monkeypatch.setattr(FileContents, "list_files", count_and_list_files)
     run_storage_job(tmp_path, publish_files)
-    assert sum(decoded_counts) < file_count * group_count // 2
+    assert max(decoded_counts, default=0) < file_count // 2

@@ -29,8 +29,8 @@ from tideover.filesystem.content.stored_records import get_record_prefix
 from tideover.filesystem.publication.chunk_collector import PublishedCommit, read_horizon
 from tideover.filesystem.publication.chunk_copies import has_written_chunk
 from tideover.filesystem.publication.file_writer import Guard, SupersededError, check_guard
-from tideover.filesystem.publication.final_plan import MAX_SHARE_COUNT, FinalPlan
-from tideover.filesystem.publication.final_publisher import FinalPublisher
+from tideover.filesystem.publication.final_plan import MAX_SHARE_COUNT, FinalPlan, Share
+from tideover.filesystem.publication.final_publisher import FinalPublisher, read_plan
 from tideover.filesystem.publication.manifests import (
     CombinedManifests,
     put_combined_manifests,
@@ -38,7 +38,7 @@ from tideover.filesystem.publication.manifests import (
     read_manifests,
     upload_piece,
 )
-from tideover.filesystem.publication.output_tree import OutputTree
+from tideover.filesystem.publication.output_tree import OutputTree, TreeShare
 from tideover.filesystem.publication.publishers import RunningPublisher
 from tideover.filesystem.publication.temporary_files import publish_temporary_files
 from tideover.protocol import events, history
@@ -221,18 +221,22 @@ class FilePublications:
                 await delay.sleep()
             return result
 
-        context = self._context
-        read_tree = self._read_combined_tree if group else self._combine_manifests
-        tree = await wait_for_result(lambda: read_tree(prefix))
+        context, plan = self._context, None
+        if 0 < group < MAX_SHARE_COUNT:
+            plan = await wait_for_result(
+                lambda: read_plan(context.store, context.job_id, output_id)
+            )
+        if group == 0:
+            tree = await wait_for_result(lambda: self._combine_manifests(prefix))
+        else:
+            share = plan.shares[group] if plan and group < len(plan.shares) else None
+            tree = await wait_for_result(lambda: self._read_combined_tree(prefix, share))
         publisher = FinalPublisher(context.store, context.job_id, tree, output_id, is_current)
         arguments = (context.store, self._settings, tree, group, output_id, is_current)
         with _attribute_damage(tree):
-            plan = None
             if group == 0:
                 plan = await context.call_store(publisher.create_plan, self._settings.group_count)
-            elif group < MAX_SHARE_COUNT:
-                plan = await wait_for_result(publisher.read_plan)
-            else:
+            elif plan is None:
                 await context.call_store(publisher.fence_writers)
             if plan and group < len(plan.shares):
                 await context.call_store(publisher.publish_share, plan, group)
@@ -388,11 +392,12 @@ class FilePublications:
             put_combined_manifests(self._context.store, prefix, combined)
         return tree
 
-    def _read_combined_tree(self, prefix: str) -> OutputTree | None:
+    def _read_combined_tree(self, prefix: str, share: Share | None) -> OutputTree | None:
         store = self._context.store
         if (combined := read_combined_manifests(store, prefix)) is None:
             return None
-        return OutputTree(store, self._settings, combined.manifests, combined.segments, self._pace)
+        arguments = (store, self._settings, combined.manifests, combined.segments, self._pace)
+        return OutputTree(*arguments, share=share.decode_tree() if share else TreeShare())
 
     def _pace(self, byte_count: int) -> None:
         if self._final_bucket is None:

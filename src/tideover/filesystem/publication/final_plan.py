@@ -6,7 +6,7 @@ from collections.abc import Mapping, Set
 import msgspec
 
 from tideover.filesystem.publication.file_writer import FileRange, split_file
-from tideover.filesystem.publication.output_tree import OutputTree
+from tideover.filesystem.publication.output_tree import OutputTree, TreeShare
 from tideover.store.base import SharedUpload
 
 MAX_SHARE_COUNT = 64
@@ -22,12 +22,19 @@ class Share(msgspec.Struct, omit_defaults=True):
         replaced_paths: Files that it has with other bytes.
         compared_ranges: Those of files that it may have with the right bytes.
         parts: The indices of the parts to write, for each of the plan's uploads.
+        encoded_tree: The `TreeShare` of all these, which only its group decodes. Format 3 has none.
     """
 
     new_paths: list[str] = []
     replaced_paths: list[str] = []
     compared_ranges: list[FileRange] = []
     parts: dict[str, list[int]] = {}
+    encoded_tree: bytes = b""
+
+    def decode_tree(self) -> TreeShare | None:
+        return (
+            msgspec.msgpack.decode(self.encoded_tree, type=TreeShare) if self.encoded_tree else None
+        )
 
 
 class FinalPlan(msgspec.Struct, frozen=True):
@@ -72,4 +79,8 @@ def divide_work(
                 share.parts.setdefault(path, []).append(index)
             else:
                 share.compared_ranges.append(item)
+    for share in shares[1:]:  # The first group has the whole tree.
+        compared = (item.path for item in share.compared_ranges)
+        paths = {*share.new_paths, *share.replaced_paths, *share.parts, *compared}
+        share.encoded_tree = msgspec.msgpack.encode(tree.select_share(paths))
     return shares

@@ -39,6 +39,15 @@ from tideover.store.output_access import OUTPUT_DIRECTORY_NAME, UNKNOWN_OUTPUT_D
 REMOVAL_THREAD_COUNT = 32
 
 
+def read_plan(store: Store, job_id: str, output_id: str) -> FinalPlan | None:
+    data = read_record(store, f"{_get_prefix(job_id, output_id)}/plan")
+    return None if data is None else msgspec.msgpack.decode(data, type=FinalPlan)
+
+
+def _get_prefix(job_id: str, output_id: str) -> str:
+    return f"{get_record_prefix(job_id)}/publications/{output_id}"
+
+
 class FinalPublisher:
     """When `complete_output` has returned, `output/` has exactly the files of `tree`."""
 
@@ -47,14 +56,10 @@ class FinalPublisher:
     ) -> None:
         self._store, self._job_id, self._tree = store, job_id, tree
         self._output_id, self._guard = output_id, guard
-        self._prefix = f"{get_record_prefix(job_id)}/publications/{output_id}"
+        self._prefix = _get_prefix(job_id, output_id)
         self._combined_log = ProgressLog(store, f"{self._prefix}/progress")
         self._correction_log = ProgressLog(store, f"{self._prefix}/corrections")
         self._share_logs: dict[int, ProgressLog] = {}
-
-    def read_plan(self) -> FinalPlan | None:
-        data = read_record(self._store, f"{self._prefix}/plan")
-        return None if data is None else msgspec.msgpack.decode(data, type=FinalPlan)
 
     def create_plan(self, group_count: int) -> FinalPlan:
         """Return the plan that the first of all callers has stored."""

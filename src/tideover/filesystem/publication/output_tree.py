@@ -4,7 +4,8 @@ import contextlib
 import functools
 import os
 import stat
-from collections.abc import Callable, Iterator, Mapping
+import threading
+from collections.abc import Callable, Iterator, Mapping, Set
 from typing import NamedTuple
 
 import msgspec
@@ -14,6 +15,8 @@ from tideover.filesystem.content.chunk_ids import get_digest
 from tideover.filesystem.content.chunks import compute_digest, download_chunk
 from tideover.filesystem.content.extents import (
     BLOCK_BYTES,
+    Block,
+    BlockKey,
     InputBase,
     count_base_bytes,
     cover_range,
@@ -42,7 +45,7 @@ from tideover.filesystem.publication.paths import (
     get_parent_paths,
 )
 from tideover.filesystem.settings import FileServerSettings
-from tideover.filesystem.tables import TableSet
+from tideover.filesystem.tables import Table, TableSet
 from tideover.store.base import Bytes, FileAttributes, Store, SymbolicLink
 from tideover.store.keys import InvalidKeyError
 from tideover.store.output_access import OUTPUT_DIRECTORY_NAME
@@ -72,6 +75,18 @@ class OutputFile(NamedTuple):
     parts: list[Part]
     version: bytes
     attributes: FileAttributes
+
+
+class TreeShare(msgspec.Struct, frozen=True):
+    """Some files of an `OutputTree` and their directories, by their paths below `output/`."""
+
+    sources: dict[str, PublishedFile] = {}
+    directories: dict[str, FileAttributes] = {}
+
+
+class _GroupTables(NamedTuple):
+    blocks: Table[BlockKey, Block]
+    bases: Table[int, InputBase]
 
 
 class FileContents:
@@ -104,10 +119,18 @@ class FileContents:
         digests = {digest for item in manifests for digest in (*item.metadata, *item.contents)}
         segments = map_in_threads(self.fetch_chunk, digests, RECORD_THREAD_COUNT)
         self.segments = dict(zip(digests, segments, strict=True))
-        tables = [TableSet(map(self.segments.__getitem__, item.contents)) for item in manifests]
-        self._blocks = list(map(open_block_table, tables))
-        self._bases = list(map(open_base_table, tables))
+        self._tables: dict[int, _GroupTables] = {}
+        self._table_lock = threading.Lock()
         self._metadata = [[self.segments[digest] for digest in item.metadata] for item in manifests]
+
+    def _open_tables(self, group: int) -> _GroupTables:
+        with self._table_lock:
+            if group not in self._tables:
+                tables = TableSet(self.segments[item] for item in self.manifests[group].contents)
+                self._tables[group] = _GroupTables(
+                    open_block_table(tables), open_base_table(tables)
+                )
+            return self._tables[group]
 
     def list_files(self) -> list[PublishedFile]:
         """Return what the job has created, changed or moved in its shared directories."""
@@ -115,7 +138,7 @@ class FileContents:
         return add_moved_inputs(files, self._metadata, self._inputs.list_entries)
 
     def list_references(self) -> References:
-        blocks = (table.values() for table in self._blocks)
+        blocks = (self._open_tables(group).blocks.values() for group in range(len(self.manifests)))
         return create_references(zip(self.manifests, blocks, strict=True))
 
     def list_private_files(self, group: int) -> list[PublishedFile]:
@@ -175,10 +198,11 @@ class FileContents:
         parts = []
         for index, start, end in split_range(offset, byte_count):
             group = file.stripe_groups.get(index * BLOCK_BYTES // STRIPE_BYTES, file.home_group)
-            base = self._bases[group].get(file.inode)
+            blocks, bases = self._open_tables(group)
+            base = bases.get(file.inode)
             if file.host_path is not None:
                 base = InputBase(file.host_path, file.size)
-            for extent in cover_range(self._blocks[group].get((file.inode, index), ()), start, end):
+            for extent in cover_range(blocks.get((file.inode, index), ()), start, end):
                 if extent.source:
                     parts.append(Part(extent.size, extent.offset, extent.source))
                     continue
@@ -209,7 +233,7 @@ class _OutputFiles(Mapping[str, OutputFile]):
 
 
 class OutputTree(FileContents):
-    """The files as `output/` has them."""
+    """The files as `output/` has them. With `share`, it has only those, and decodes no names."""
 
     def __init__(
         self,
@@ -219,8 +243,12 @@ class OutputTree(FileContents):
         known_segments: Mapping[bytes, bytes],
         consume: Callable[[int], None],
         fetch_chunk: Callable[[bytes], bytes] | None = None,
+        share: TreeShare | None = None,
     ) -> None:
         super().__init__(store, settings, manifests, known_segments, consume, fetch_chunk)
+        if share is not None:
+            self._sources, self.directories = share.sources, share.directories
+            return
         files = self.list_files()
         self._directories = {file.path: file for file in files if stat.S_ISDIR(file.mode)}
         self._max_path_bytes = store.max_key_bytes - KEY_PREFIX_BYTES
@@ -311,7 +339,7 @@ class OutputTree(FileContents):
     def _names_by_input(self) -> dict[bytes, list[str]]:
         names: dict[bytes, list[str]] = {}
         for name, file in self._sources.items():
-            base = self._bases[file.home_group].get(file.inode)
+            base = self._open_tables(file.home_group).bases.get(file.inode)
             if path := file.host_path or (base and base.path):
                 names.setdefault(path, []).append(name)
         return names
@@ -325,11 +353,16 @@ class OutputTree(FileContents):
     def list_range_parts(self, path: str, start: int, end: int) -> list[Part]:
         return self._list_parts(self._sources[path], start, end - start)
 
-    def locate_file(self, path: str) -> bytes:
-        """Return a sort key that is equal for files whose first bytes are in one chunk."""
+    def select_share(self, paths: Set[str]) -> TreeShare:
+        parent_paths = (item for item in get_parent_paths(paths) if item in self.directories)
+        directories = {path: self.directories[path] for path in parent_paths}
+        return TreeShare({path: self._sources[path] for path in paths}, directories)
+
+    def locate_file(self, path: str) -> tuple[int, bytes]:
+        """Return the file's group, and a key that is equal for first bytes in one chunk."""
         file = self._sources[path]
-        block = self._blocks[file.home_group].get((file.inode, 0))
-        return block[0].source if block else b""
+        block = self._open_tables(file.home_group).blocks.get((file.inode, 0))
+        return file.home_group, block[0].source if block else b""
 
     @functools.cached_property
     def directories(self) -> dict[str, FileAttributes]:
