@@ -10,8 +10,8 @@ No rollback waits for that record. A resume after an outcome starts at 0.
 |---|---|---|
 | A crash, or a sandbox that does not answer | 3, or 6 with no commit | Two steps beyond the highest failed one, or two commits since the first of them |
 | A step timeout | The same count | The same, but commits count only while steps or calls rise, since a commit can hold the hang |
-| An unwarned loss, or an eviction for a failing link | 12 for each group | One commit beyond the highest at such a loss |
-| A kill that the node's cache explains; a warned loss | None | |
+| A loss before the end of any notice, a crash on a warned node, or an eviction for a failing link | 12 for each group | One commit beyond the highest at such a loss |
+| A kill that the node's cache explains; a loss at the end of a notice | None | |
 
 **Why for each group.** A fault of the program hits the same groups in every attempt, and reclaims spread over all. A loss of many nodes counts once for each of their groups.
 With 1,000 groups, a storm needs thousands of losses without one commit to reach the limit. The price: a fault that picks a random group in each attempt uses up to 12 nodes per group.
@@ -19,6 +19,8 @@ With one or two groups, nothing tells 12 reclaims without a notice and without a
 
 **When the coordinator dies too,** its successor counts the groups that it misses. During a shortage, single nodes may come, lead and go without running a rank. So the record says whether every group had an unwarned
 node, and otherwise a successor counts nothing.
+
+**A notice does not excuse every loss.** A service manager may stop the unit whose rank the kernel has killed, and the agent takes that SIGTERM for a notice.
 
 ## What failed
 

@@ -6,7 +6,7 @@ Both were known limits. Neither loses a commit. The figures are simulated, for 4
 
 **Cause.** Its ranks stay for a shadow or a shared stall. If `--notice` is too long, every reclaim was a rollback: 3 of 3.
 
-**Fix.** After one such loss, the coordinator ends every pre-copy that much earlier, and awaits no further notice: 1 of 3. A new coordinator learns that again.
+**Fix.** After one such loss, the coordinator ends every pre-copy that much earlier, and awaits no further notice: 1 of 3. The commit log has that time, so later coordinators of the run use it too.
 
 **Why the first one stays.** A node can end at any instant before its ranks have left, and nothing announces that, so no policy excludes it. Leaving at once would shorten the exposure from 60 s to about 20 s,
 and raise every reclaim's stall from 4.3 to 17.4 s. The rollback stays within `--max-loss`.

@@ -128,6 +128,23 @@ def test_job_stops_if_one_iteration_kills_every_node_that_runs_it(
     assert world.store.records[-1].with_leader(None).failed_attempts is None
 
 
+@pytest.mark.parametrize("is_rank_killed", [False, True])
+def test_job_stops_if_each_kill_comes_with_a_notice(monkeypatch, is_rank_killed):
+    """A service manager stops the unit that has exceeded its memory."""
+
+    def warn_and_kill(instance):
+        world, host = instance._world, instance._host
+        world._injector._inject_false_notice([host], 120)
+        world.call_later(0.5 if is_rank_killed else 0.05, world.kill, host, False)
+        if is_rank_killed:
+            world.call_later(0.05, instance.fail, "crash")
+
+    replace_iteration(monkeypatch, lambda item: (item.group, item.step) == (1, 10), warn_and_kill)
+    world = World(Scenario(spare_count=0))
+    outcome = run_until_outcome(world, lambda: len(world.hosts) >= 30)
+    assert outcome.message.startswith(f"giving up after {MAX_LOSS_COUNT} nodes of group 1")
+
+
 def test_crashes_count_across_coordinators(monkeypatch):
     """After each crash, the next attempt loses its coordinator."""
     crashed_ids = []

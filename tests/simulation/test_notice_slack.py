@@ -112,22 +112,30 @@ def test_bundles_of_groups_without_a_node_do_not_collect_on_one_pair():
     assert max(map(pairs.count, pairs)) <= 2
 
 
-def run_early_ends(notice_count):
+def run_early_ends(notice_count, replaces_coordinator=False):
     """Each warned node ends 50 s into its notice of 120 s. Return the number of rollbacks."""
     world = World(create_fleet((), 2000, group_count=4, spare_count=3, step_count=330))
+
+    def reclaim_coordinator():
+        hosts = [item for item in world.get_live_hosts() if item.machine.coordinator]
+        world._injector._inject_reclaim(hosts, 120)
+
     for index in range(notice_count):
         run_until(world, lambda index=index: world.now > 60 + 120 * index)
         hosts = world.get_live_hosts()
         host = next(item for item in hosts if item.instances and not item.machine.coordinator)
         world._injector._inject_false_notice([host], 120)
         world.call_later(50, world.kill, host, False)
+        if replaces_coordinator and not index:
+            world.call_later(80, reclaim_coordinator)
     world.run()
     return summarize(world.entries, "finished").rollback_count
 
 
-def test_ranks_leave_at_once_after_a_warned_node_has_ended_early():
+@pytest.mark.parametrize("replaces_coordinator", [False, True])
+def test_ranks_leave_at_once_after_a_warned_node_has_ended_early(replaces_coordinator):
     """KB-22."""
-    assert run_early_ends(3) <= 1
+    assert run_early_ends(3, replaces_coordinator) <= 1
 
 
 @pytest.mark.xfail(strict=True, reason="KB-22: the first node that ends early costs a rollback")

@@ -196,7 +196,7 @@ class FailedAttempts(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
             newest commit at the first has `first_cut_number`.
         has_hang: One of them is a step timeout.
         commit_failure_count: The crashes and hangs since the commit of `last_cut_number`.
-        loss_counts: Each group's unwarned losses of a node, with no commit after `loss_cut_number`.
+        loss_counts: Each group's sudden losses of a node, with no commit after `loss_cut_number`.
         is_unwarned: With `loss_counts`, every group has a node, and neither those nor the
             coordinator depart. So a group that the next coordinator misses is such a loss.
     """
@@ -235,6 +235,7 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         failure: A decided failure that has no outcome yet, or a permanent one.
         fault_counts: Those of the run's last coordinator that was evicted without a successor.
         has_unsaved_steps: The run that `outcome` ended may have computed steps beyond `commits`.
+        early_end_seconds: The most by which a node of this run has preceded its notice's deadline.
     """
 
     index: int
@@ -259,6 +260,7 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     fault_counts: FaultCounts | None = None
     has_unsaved_steps: bool = False
     failed_attempts: FailedAttempts | None = None
+    early_end_seconds: float = 0.0
 
     @property
     def ballot(self) -> Ballot:
@@ -299,6 +301,7 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             fault_counts=None,
             has_unsaved_steps=False,
             failed_attempts=None,
+            early_end_seconds=0.0,
         )
 
     def with_commit(self, commit: Commit, keep: KeepPolicy | None = None) -> "Record":

@@ -64,7 +64,7 @@ class Attempts:
         return False
 
     def count_losses(self, groups: Sequence[int], reason: str, advice: str = _KILL_ADVICE) -> None:
-        """Count that the nodes of `groups`, if there are any, are lost without a notice."""
+        """Count that the nodes of `groups`, if there are any, are lost unexpectedly."""
         if not groups:
             return
         state = self._reset_loss_counts(self._log.failed_attempts)
@@ -78,8 +78,8 @@ class Attempts:
         if count >= MAX_LOSS_COUNT:
             rank = self._environment.parameters.list_ranks(group)[0]
             message = (
-                f"giving up after {count} nodes of group {group} (rank {rank}) were lost without "
-                f"a notice and with no new checkpoint: {reason}. {advice}"
+                f"giving up after {count} nodes of group {group} (rank {rank}) were lost "
+                f"with no new checkpoint: {reason}. {advice}"
             )
             self._termination.end_job(Outcome("failed", message))
 

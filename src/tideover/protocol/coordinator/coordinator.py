@@ -543,7 +543,7 @@ class Coordinator:
             self._departures.note_exit(member)
         if self._is_supervising():
             self._departures.note_loss(member)
-            if member.is_safe:
+            if not member.is_urgent:  # Neither evicted nor at the end of its notice.
                 groups = self._map.list_groups(member)
                 self._attempts.count_losses(groups, f"{member.node_id} is lost: {reason}")
             self._recovery.remove_node(member, reason)

@@ -43,7 +43,6 @@ class Costs:
         copy_seconds: The time until the safe nodes have received those bundles.
         lacks_copy_targets: No node is safe, or too few to receive those bundles within the notice.
         late_standby_ids: The nodes whose load has outlasted a switch, during the current notices.
-        early_end_seconds: The longest time by which a node with ranks has preceded its deadline.
     """
 
     _parameters: Parameters
@@ -56,7 +55,6 @@ class Costs:
     copy_seconds: float = 0.0
     lacks_copy_targets: bool = False
     late_standby_ids: set[str] = field(default_factory=set)
-    early_end_seconds: float = 0.0
     _has_full_cache: bool = False  # One has refused a bundle during the current notices.
     _commit_copy_count: int = 0  # The most first copies that a commit has needed meanwhile.
     # The times from the last checkpoints' captures until they had all their copies.
@@ -90,6 +88,11 @@ class Costs:
         return 2 * self.transfer_timeout_seconds + self._parameters.failure_timeout_seconds
 
     @property
+    def early_end_seconds(self) -> float:
+        """The longest time by which a node with ranks has preceded its deadline in this run."""
+        return self._log.early_end_seconds
+
+    @property
     def replication_seconds(self) -> float:
         """The longest time that a recent checkpoint has waited for its slowest copy."""
         return max(self._replication_times, default=0.0)
@@ -104,7 +107,7 @@ class Costs:
 
     def note_early_end(self, seconds: float) -> None:
         """A warned node has been lost with its ranks, `seconds` before its deadline."""
-        self.early_end_seconds = max(self.early_end_seconds, seconds)
+        self._log.note_early_end(seconds)
 
     def note_round_trip(self, seconds: float) -> None:
         """All groups have answered an order after `seconds`. Over a heartbeat is a node's stall."""

@@ -380,6 +380,9 @@ class Failures:
     ) -> None:
         """Roll back, unless the job has failed too often since it last advanced."""
         counted_groups = [group for group in lost_groups if not self._attribute_to_notice(group)]
+        # A service manager may also stop a node because its rank has died.
+        signalled_groups = [group for group in lost_groups if group not in counted_groups]
+        self._attempts.count_losses(signalled_groups, message)
         if lost_groups and all(map(self._is_in_failed_attempt, counted_groups)):
             self._environment.report_problem(message)
             self._recovery.roll_back(message, lost_groups)

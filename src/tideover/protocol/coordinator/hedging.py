@@ -104,9 +104,11 @@ class Hedges:
         attempt = self._attempt
         if attempt is None or attempt is not self._checkpoints.attempt:
             return []
+        is_store_usable = not any(item.state.is_store_unreachable for item in self._members.ordered)
+        uploaded_groups = sorted(self._uploaded_groups) if is_store_usable else []
         holders = (
             self._members.list_holders((attempt.checkpoint_id, group), None)
-            for group in (*self._target_ids, *sorted(self._uploaded_groups))
+            for group in (*self._target_ids, *uploaded_groups)
             if self._is_late(attempt, group, SLOW_TRANSFER_FACTOR)
         )
         return [members[0] for members in holders if len(members) == 1 and members[0].is_safe]

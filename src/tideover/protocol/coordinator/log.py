@@ -26,6 +26,7 @@ class Log:
         self.flush = tail.flush
         self.sudden_loss_count = tail.sudden_loss_count
         self.upload_seconds = tail.upload_seconds
+        self.early_end_seconds = tail.early_end_seconds
         self.failed_attempts = tail.failed_attempts or FailedAttempts()
         self._environment = environment
         self._output = environment.output
@@ -57,6 +58,10 @@ class Log:
         """Put the duration of a whole checkpoint's upload into the next records."""
         self.upload_seconds = max(0.001, round(upload_seconds, 3))
 
+    def note_early_end(self, seconds: float) -> None:
+        """Put the highest such time into the next records."""
+        self.early_end_seconds = max(self.early_end_seconds, round(seconds, 3))
+
     def set_flush(self, commit: Commit | None) -> None:
         """Name the flush in the next records."""
         self.flush = commit
@@ -70,6 +75,7 @@ class Log:
                 observed_seconds=round(self.observed_seconds, 3),
                 sudden_loss_count=self.sudden_loss_count,
                 upload_seconds=self.upload_seconds,
+                early_end_seconds=self.early_end_seconds,
                 failed_attempts=attempts,
             )
         )
@@ -80,6 +86,7 @@ class Log:
             raise RuntimeError(f"record {record.index} does not follow record {self.tail.index}")
         self.pending = record
         self.flush = record.flush or self.flush
+        self.note_early_end(record.early_end_seconds)
         self.failed_attempts = record.failed_attempts or FailedAttempts()
         self._output += [
             history.AppendStarted(record.index, record.kind, record.checkpoint_id),
