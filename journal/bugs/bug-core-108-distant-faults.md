@@ -8,6 +8,6 @@
 
 **Fix.** [Counts in the commit log](../giving-up-by-progress.md), which commits and calls reset.
 
-**Test.** `tests/simulation/test_failure_counts.py`. The tester's script of CORE-108 passes. READ-3 was not run on Kubernetes.
+**Test.** `tests/simulation/test_failure_counts.py`. The tester's script of CORE-108 passes. On two real agents, a loop that killed each node at one iteration ended after 12 kills, and after 27 if it killed both. READ-3 was not run on Kubernetes.
 
-**Cost.** Up to about three further records for a fault, of the new kind `attempt`. A job stops after 12 unwarned losses of one group with no commit.
+**Cost.** Up to about three further records for a fault, of the new kind `attempt`. A job stops after 12 sudden losses of one group with no commit.
