@@ -86,6 +86,7 @@ class FileState(NamedTuple):
     """What the engine changes in a file. The types are results of `ControlPlane.get_type_map`."""
 
     position: int
+    skipped_size: int
     displacement: int
     etype: Any
     filetype: Any

@@ -58,7 +58,7 @@ def draw_components():
 
 
 def transfer_data(file, direction, position, data):
-    """Return the transferred bytes' count, after a random routine with a random buffer."""
+    """Return the status's count, after a random routine with a random buffer."""
     status, form, has_gaps = MPI.Status(), generator.integers(8), generator.integers(3) == 0
     memory = np.repeat(data, 2) if has_gaps else data
     datatype = MPI.BYTE.Create_resized(0, 2).Commit() if has_gaps else MPI.BYTE
@@ -103,8 +103,11 @@ def run_round(file, is_write):
             position, own_offsets = first, offsets
     data = model[own_offsets] if is_write else np.full(len(own_offsets), 7, np.uint8)
     count = transfer_data(file, "write" if is_write else "read", position, data)
-    assert count == np.count_nonzero(own_offsets < file_size)
-    assert np.array_equal(data[:count], model[own_offsets[:count]]) and (data[count:] == 7).all()
+    stored_count = np.count_nonzero(own_offsets < file_size)
+    assert np.array_equal(data[:stored_count], model[own_offsets[:stored_count]])
+    # `random_file_calls.py` checks which short reads have a full count, and which have zeros.
+    rest = count, set(np.unique(data[stored_count:]).tolist()) or {7}
+    assert rest in [(stored_count, {7}), (len(data), {7}), (len(data), {0})]
     world.Barrier()
     assert file.Get_size() == file_size
     assert file.Get_view()[0] == displacement

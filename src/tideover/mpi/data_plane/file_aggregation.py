@@ -2,10 +2,12 @@
 
 Each stripe of the file has one aggregator, so its node owns the stripe. In a round, each aggregator
 gets all ranks' ranges in one stripe, and accesses only their union. Where writes overlap, the
-highest rank's bytes remain. Every function returns whether it has set a callback.
+lowest rank's bytes remain, or the highest's with Open MPI. Every step returns whether it has set a
+callback.
 """
 
 from tideover.mpi.data_plane.client import Call
+from tideover.mpi.data_plane.constants import OPEN_MPI_BINDING
 from tideover.mpi.data_plane.file_accesses import begin_system_call, start_access
 from tideover.mpi.data_plane.file_state import (
     BYTE_HANDLE,
@@ -13,7 +15,9 @@ from tideover.mpi.data_plane.file_state import (
     DATA_STAGE,
     ERROR_STAGE,
     INT64_HANDLE,
+    LISTS_STAGE,
     MEMORY_STAGE,
+    OVERLAP_STAGE,
     RANGES_STAGE,
     ROUND_STAGE,
     SPAN_STAGE,
@@ -32,6 +36,7 @@ from tideover.mpi.data_plane.ranges import (
     clear_list,
     copy_ranges,
     count_bytes_below,
+    has_overlap,
     merge_ranges,
     start_cursor,
     take_ranges,
@@ -42,7 +47,7 @@ from tideover.native.functions import allocate_on_stack, clear_bytes, copy_bytes
 from tideover.native.structures import Int64Array
 
 STRIPE_BYTES = 16 << 20  # That of the run directory, in which one node has all of a stripe.
-# The ranks access the file themselves if the mean range of each has this size.
+# The ranks access the file themselves if their mean ranges have this size, and no writes overlap.
 _MIN_COARSE_BYTES = 512 << 10
 # They also do from a round on in which one would receive more, because ranges overlap or are tiny.
 _MAX_RECEIVED_BYTES = 256 << 20
@@ -51,6 +56,7 @@ _MAX_RECEIVED_BYTES = 256 << 20
 _SENT_LISTS, _RECEIVED_LISTS, _SENT_DATA, _RECEIVED_DATA = 0, 2, 4, 6
 _SENT_PAIRS, _RECEIVED_PAIRS, _ARRAY_COUNT = 8, 10, 12
 _COUNT_KEY, _COUNT_FIRST, _COUNT_SECOND = encode_name(b"Alltoall")
+_LISTS_KEY, _LISTS_FIRST, _LISTS_SECOND = encode_name(b"Allgather")
 _BYTES_KEY, _BYTES_FIRST, _BYTES_SECOND = encode_name(b"Alltoallv_c")
 
 
@@ -64,7 +70,8 @@ def begin_transfer(plane: Plane, call: Call, file: File, byte_count: int) -> boo
     values.first, values.second = transfer.round.cursor.offset, transfer.result
     values.third = 0 if ranges.is_unordered else 1
     values.fourth = 1 if byte_count >= ranges.range_count * _MIN_COARSE_BYTES else 0
-    begin_minimum(plane, call, file.communicator, 4, SPAN_STAGE)
+    values.fifth = -ranges.size
+    begin_minimum(plane, call, file.communicator, 5, SPAN_STAGE)
     return True
 
 
@@ -76,7 +83,21 @@ def continue_transfer(plane: Plane, call: Call, file: File) -> bool:
     if stage in (SPAN_STAGE, ROUND_STAGE, ERROR_STAGE) and values.second:
         transfer.result = values.second
         return False
-    if stage == SPAN_STAGE:
+    if (
+        stage == SPAN_STAGE
+        and transfer.is_write
+        and values.third
+        and values.fourth
+        and values.fifth
+    ):
+        _begin_list_exchange(plane, call, file, -values.fifth)
+        return True
+    if stage == LISTS_STAGE:
+        values.fourth = 0 if _count_overlaps(transfer, file, -values.fifth) > 1 else 1
+        _free_received(state)
+        begin_minimum(plane, call, file.communicator, 4, OVERLAP_STAGE)
+        return True
+    if stage in (SPAN_STAGE, OVERLAP_STAGE):
         if values.fourth or not values.third:
             return _begin_own_access(plane, call, file)
         transfer.is_aggregated = True
@@ -148,6 +169,29 @@ def _free_received(state: Round) -> None:
 @native
 def _get_array(state: Round, file: File, index: int) -> Int64Array:
     return Int64Array(state.table + 8 * index * file.rank_count)
+
+
+@native
+def _begin_list_exchange(plane: Plane, call: Call, file: File, list_size: int) -> None:
+    """Gather all ranks' lists, which zeros pad to `list_size`. This rank's follows them."""
+    transfer, total_size = Transfer(call.scratch), list_size * file.rank_count
+    lists = transfer.round.received_list = libc.allocate_zeros(total_size + list_size)
+    copy_bytes(lists + total_size, transfer.ranges.address, transfer.ranges.size)
+    arguments = begin_nested_call(plane, call, _LISTS_KEY, _LISTS_FIRST, _LISTS_SECOND, 7)
+    arguments[0], arguments[3] = lists + total_size, lists
+    arguments[1] = arguments[4] = list_size
+    arguments[2] = arguments[5] = BYTE_HANDLE
+    arguments[6], transfer.stage = file.communicator, LISTS_STAGE
+
+
+@native
+def _count_overlaps(transfer: Transfer, file: File, list_size: int) -> int:
+    """Return how many of the gathered lists overlap this rank's, which is among them."""
+    ranges, count = transfer.ranges, 0
+    for rank in range(file.rank_count):
+        address = transfer.round.received_list + rank * list_size
+        count += has_overlap(ranges.address, ranges.size, address, list_size)
+    return count
 
 
 @native
@@ -231,7 +275,15 @@ def _begin_merged_access(plane: Plane, call: Call, file: File) -> bool:
         state.span = libc.allocate(merged.end - state.span_offset)
     origin, data = state.span - state.span_offset, state.received_data
     if transfer.is_write:
-        copy_ranges(state.received_list, list_size, origin, data, NO_LIMIT, False)
+        count = file.rank_count
+        lists = _get_array(state, file, _RECEIVED_LISTS)
+        sizes = _get_array(state, file, _RECEIVED_DATA)
+        for index in range(count):
+            rank = index if call.binding & OPEN_MPI_BINDING else count - 1 - index
+            address = state.received_list + lists[count + rank]
+            copy_ranges(
+                address, lists[rank], origin, data + sizes[count + rank], sizes[rank], False
+            )
         if merged.range_count > 1:
             copy_ranges(merged.address, merged.size, origin, data, NO_LIMIT, True)
     start_cursor(transfer.access.cursor, merged.address, merged.size)

@@ -1,8 +1,9 @@
 """Starts and ends the calls of MPI-IO that need no handler.
 
 A call that is invalid or has failed starts again in its handler, which reports the error. So does
-a short read at the file's pointer. The handlers of all transfers invoke the routines with an
-offset, and get a word with the result for a status.
+a short read whose count or pointer needs MPICH's rules. The handlers of all transfers invoke the
+routines with an offset, and pass three words for a status: the result, the bytes to skip after the
+offset, and whether a short read fills the rest of the buffer with zeros.
 """
 
 from errno import EFAULT, EINVAL
@@ -55,11 +56,12 @@ from tideover.mpi.data_plane.ranges import NO_LIMIT
 from tideover.mpi.data_plane.requests import create_request
 from tideover.mpi.data_plane.state import Communicator, Plane, Route
 from tideover.native import libc
-from tideover.native.functions import native
+from tideover.native.functions import clear_bytes, native
 from tideover.native.structures import Int32Array, Int64Array
 
 _SEEK_SET = 600  # In MPICH and in Open MPI.
 _BUFFER, _COUNT, _DATATYPE, _OUTPUT = range(4)  # The indices in `_get_items`.
+_RESULT, _SKIPPED_SIZE, _FILLS_ZEROS = range(3)  # The indices in a handler's words.
 
 
 @native
@@ -101,7 +103,7 @@ def _start_file_call(plane: Plane, call: Call, route: Route) -> bool:
     if route.file_action != SEEKS:
         return _start_transfer(plane, call, route, file)
     if arguments[1] >= 0 and arguments[2] == _SEEK_SET:
-        file.position, call.stage = arguments[1], RETURN_STAGE
+        file.position, file.skipped_size, call.stage = arguments[1], 0, RETURN_STAGE
     return False
 
 
@@ -167,6 +169,8 @@ def _start_transfer(plane: Plane, call: Call, route: Route, file: File) -> bool:
     check_buffer(plane, address, count, datatype)
     error, plane.error = EFAULT if plane.error else 0, 0
     is_valid = datatype != 0 and count >= 0 and position >= 0 and items[_OUTPUT] != 0
+    if is_valid and not call.binding & constants.OPEN_MPI_BINDING:
+        is_valid = count * datatype.size % file.etype.size == 0
     if call.key >= 0 and not (is_valid and (file.can_write if is_write else file.can_read)):
         return False
     if not 0 <= position < NO_LIMIT // file.etype.size:
@@ -174,11 +178,12 @@ def _start_transfer(plane: Plane, call: Call, route: Route, file: File) -> bool:
     transfer, byte_count = create_transfer(call), 0 if error else count * datatype.size
     transfer.is_write, transfer.result = is_write, -error
     transfer.is_collective = action & IS_COLLECTIVE != 0 and file.rank_count > 1
+    skipped_size = Int64Array(items[_OUTPUT])[_SKIPPED_SIZE] if call.key < 0 else 0
     if not action & HAS_OFFSET:
-        transfer.reserved_count = byte_count // file.etype.size
-        file.position += transfer.reserved_count
+        skipped_size, transfer.reserved_size = file.skipped_size, byte_count
+        _advance_pointer(file, byte_count)
     if byte_count and file.filetype.size:
-        list_ranges(file, position, byte_count, transfer.ranges)
+        list_ranges(file, position * file.etype.size + skipped_size, byte_count, transfer.ranges)
         transfer.data = address + datatype.lower_bound
         if not is_contiguous(datatype, count):
             transfer.data = transfer.packed = libc.allocate(byte_count)
@@ -199,17 +204,40 @@ def _start_transfer(plane: Plane, call: Call, route: Route, file: File) -> bool:
 
 
 @native
+def _advance_pointer(file: File, byte_count: int) -> None:
+    byte_count += file.skipped_size
+    file.position += byte_count // file.etype.size
+    file.skipped_size = byte_count % file.etype.size
+
+
+@native
+def _has_plain_result(plane: Plane, call: Call, route: Route, file: File) -> bool:
+    """Return whether a short read needs no handler. All ranks of a collective one agree."""
+    if call.binding & constants.OPEN_MPI_BINDING:
+        return True
+    datatype = find_datatype(plane, _get_items(call, route)[_DATATYPE])
+    if Transfer(call.scratch).is_collective or not route.file_action & HAS_OFFSET or not datatype:
+        return False
+    has_offset = datatype.lower_bound > 0 or file.filetype.lower_bound > 0
+    return is_contiguous(datatype, 2) and is_contiguous(file.filetype, 2) and not has_offset
+
+
+@native
 def _finish_transfer(plane: Plane, call: Call, route: Route, file: File) -> None:
     transfer, items = Transfer(call.scratch), _get_items(call, route)
     result, output, call.stage = transfer.result, items[_OUTPUT], RETURN_STAGE
-    if transfer.packed and result > 0 and not transfer.is_write:
-        datatype = find_datatype(plane, items[_DATATYPE])
-        if datatype:
-            copy_items(datatype, items[_BUFFER], transfer.packed, result, False)
+    fills_zeros = call.key < 0 and Int64Array(output)[_FILLS_ZEROS] != 0 and transfer.data != 0
+    if (transfer.packed or fills_zeros) and result >= 0 and not transfer.is_write:
+        datatype, byte_count = find_datatype(plane, items[_DATATYPE]), result
+        if datatype and fills_zeros:
+            byte_count = items[_COUNT] * datatype.size
+            clear_bytes(transfer.data + result, byte_count - result)
+        if datatype and transfer.packed and byte_count:
+            copy_items(datatype, items[_BUFFER], transfer.packed, byte_count, False)
     if call.key < 0:
-        Int64Array(output)[0] = result
-    elif result < 0 or (transfer.is_short and not route.file_action & HAS_OFFSET):
-        file.position -= transfer.reserved_count
+        Int64Array(output)[_RESULT] = result
+    elif result < 0 or (transfer.is_short and not _has_plain_result(plane, call, route, file)):
+        _advance_pointer(file, -transfer.reserved_size)
         call.stage = HANDLER_STAGE
     elif route.is_immediate:
         request = create_request(plane, Communicator(0))

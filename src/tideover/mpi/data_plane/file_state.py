@@ -26,7 +26,8 @@ SYNCS, GETS_SIZE, RUNS_STEPS = 64, 128, 256
 RANGE_STAGE, PROBE_STAGE, LIST_STAGE, SIEVE_STAGE = range(4)
 MAILBOX_PROBE_STAGE, MAILBOX_STAGE = range(-2, 0)
 SPAN_STAGE, COUNT_STAGE, MEMORY_STAGE, RANGES_STAGE, DATA_STAGE, ROUND_STAGE = range(4, 10)
-ERROR_STAGE, RESET_STAGE, END_STAGE, CALL_STAGE, STEP_STAGE = range(10, 15)
+ERROR_STAGE, LISTS_STAGE, OVERLAP_STAGE = range(10, 13)
+RESET_STAGE, END_STAGE, CALL_STAGE, STEP_STAGE = range(13, 17)
 
 
 class File(Structure):
@@ -35,6 +36,7 @@ class File(Structure):
     Attributes:
         needs_handler: Only a handler may start a call.
         pointer_address: That of the shared pointer, or 0 if another rank has it.
+        skipped_size: The bytes from the etype at `position` to the rank's pointer.
         aggregators: The ranks that access the file in an aggregated transfer.
         mailbox: The rank's, in which `token` names the file, or 0 if the file cannot use it.
         regularity: Rises with each access that follows one of `last_size` at `last_offset`.
@@ -49,6 +51,7 @@ class File(Structure):
     needs_handler: bool
     pointer_address: int
     position: int
+    skipped_size: int
     displacement: int
     etype: Datatype
     filetype: Datatype
@@ -114,7 +117,7 @@ class Transfer(Structure):
     Attributes:
         data: The data of `ranges`: the program's buffer, or `packed`.
         result: The transferred bytes, or a negated errno.
-        reserved_count: The etypes by which the call has advanced the file's pointer.
+        reserved_size: The bytes by which the call has advanced the file's pointer.
         is_short: A rank's read has reached the end of the file.
         values: The operands and results of the callback.
         name: That of the `nested` call, whose `arguments` continue in `more_arguments`.
@@ -125,7 +128,7 @@ class Transfer(Structure):
     is_collective: bool
     is_aggregated: bool
     is_short: bool
-    reserved_count: int
+    reserved_size: int
     ranges: Inline[RangeList]
     data: int
     packed: int

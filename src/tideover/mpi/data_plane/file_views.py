@@ -34,6 +34,7 @@ def try_set_view(plane: Plane, file: File, arguments: Int64Array) -> bool:
     file.etype.reference_count -= 1
     file.filetype.reference_count -= 1
     file.displacement, file.position, file.etype, file.filetype = arguments[1], 0, etype, filetype
+    file.skipped_size = 0
     return True
 
 
@@ -53,9 +54,9 @@ def _is_ascending(datatype: Datatype) -> bool:
 
 
 @native
-def list_ranges(file: File, position: int, byte_count: int, ranges: RangeList) -> None:
-    """Append the view's ranges of `byte_count` bytes from `position`, which counts etypes."""
-    filetype, skipped_size = file.filetype, position * file.etype.size
+def list_ranges(file: File, skipped_size: int, byte_count: int, ranges: RangeList) -> None:
+    """Append the ranges of the `byte_count` bytes that follow `skipped_size` bytes of the view."""
+    filetype = file.filetype
     table, row_size = filetype.runs, filetype.size
     if is_contiguous(filetype, 2):
         append_range(ranges, file.displacement + table.offsets[0] + skipped_size, byte_count)

@@ -147,6 +147,22 @@ def count_bytes_below(address: int, list_size: int, end_offset: int) -> int:
 
 
 @native
+def has_overlap(address: int, list_size: int, other_address: int, other_list_size: int) -> bool:
+    """Return whether two ascending lists share a byte. A series of zeros also ends a list."""
+    cursor, other = Cursor(allocate_on_stack(CURSOR_SIZE)), Cursor(allocate_on_stack(CURSOR_SIZE))
+    start_cursor(cursor, address, list_size)
+    start_cursor(other, other_address, other_list_size)
+    while cursor.size and other.size:
+        if cursor.offset + cursor.size <= other.offset:
+            advance_cursor(cursor, cursor.size)
+        elif other.offset + other.size <= cursor.offset:
+            advance_cursor(other, other.size)
+        else:
+            return True
+    return False
+
+
+@native
 def copy_ranges(
     address: int, list_size: int, origin: int, data: int, byte_count: int, is_packing: bool
 ) -> None:

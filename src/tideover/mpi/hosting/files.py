@@ -66,7 +66,8 @@ class HostedFiles:
         """Call before a handler of the file, and before the tables are saved."""
         if file := self.files.get(handle):
             view = file.displacement, self.type_maps[file.etype], self.type_maps[file.filetype]
-            self._control_plane.set_file_state(handle, FileState(file.position, *view))
+            state = FileState(file.position, file.skipped_size, *view)
+            self._control_plane.set_file_state(handle, state)
 
     def load_state(self, handle: int) -> None:
         """Call after a handler of the file."""
@@ -74,7 +75,8 @@ class HostedFiles:
             description = self._control_plane.describe_file(handle)
             assert description is not None, handle
             state, file.needs_handler = description.state, description.needs_handler
-            file.position, file.displacement = state.position, state.displacement
+            file.position, file.skipped_size = state.position, state.skipped_size
+            file.displacement = state.displacement
             file.etype = self._replace_type(file.etype, state.etype)
             file.filetype = self._replace_type(file.filetype, state.filetype)
 

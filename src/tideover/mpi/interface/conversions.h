@@ -117,8 +117,15 @@ HELPER void free_temporary(Temporary *temporary) {
 /* An invalid handle, or an output that the routine has not written. */
 #define UNSET INT_MIN
 
+/* In Fortran, it is the engine's, but without the sign bit, since Open MPI's are positive. Those of
+   files are positive in every library, and count from FILE_BASE + 1, above the predefined one. */
+#define MIN_FORTRAN_HANDLE 0x04000000
+#define FILE_BASE (IS_OPEN_MPI ? 0 : 4096)
+
 static int import_handle(int is_fortran, int kind, int64_t handle) {
-    if (is_fortran ? handle < 0 : handle >> 32 << 32 == HANDLE_TAG) return handle;
+    if (!is_fortran && handle >> 32 << 32 == HANDLE_TAG) return handle;
+    if (is_fortran && (IS_OPEN_MPI ? handle >= MIN_FORTRAN_HANDLE : handle < 0)) return handle | INT_MIN;
+    if (is_fortran && kind == KIND_FILE && handle > FILE_BASE) return handle - FILE_BASE;
     for (const Predefined *item = predefined_handles[kind]; item->object; item++)
         if (handle == (is_fortran ? item->fortran_handle : (int64_t)item->object)) return item->handle;
     return UNSET;
@@ -127,7 +134,9 @@ static int import_handle(int is_fortran, int kind, int64_t handle) {
 static int64_t export_handle(int is_fortran, int kind, int handle) {
     for (const Predefined *item = predefined_handles[kind]; item->object; item++)
         if (handle == item->handle) return is_fortran ? item->fortran_handle : (int64_t)item->object;
-    return is_fortran ? handle : HANDLE_TAG | (unsigned)handle;
+    if (!is_fortran) return HANDLE_TAG | (unsigned)handle;
+    if (handle >= 0) return handle + FILE_BASE;
+    return IS_OPEN_MPI && handle != UNSET ? handle & INT_MAX : handle;
 }
 
 static void *import_handles(Temporary *temporary, int is_fortran, int kind, const void *array, int64_t count, int is_input) {

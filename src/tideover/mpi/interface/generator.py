@@ -114,6 +114,7 @@ def _define_tables(abi: Abi) -> Iterator[str]:
         "ATTRIBUTE_SLOT_COUNT": constants.ATTRIBUTE_SLOT_COUNT,
         **{name: MPICH.integers[name] for name in ("ERR_ARG", "ERR_NO_MEM")},
         "COMM_SELF": constants.HANDLES["COMM_SELF"],
+        "INFO_NULL": constants.HANDLES["INFO_NULL"],
         **{f"SYSTEM_{item.name}": item.value for item in constants.SystemOperation},
         **{f"KIND_{kind.upper()}": index for index, kind in enumerate(HANDLE_KINDS)},
     }

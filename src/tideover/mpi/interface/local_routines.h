@@ -50,9 +50,20 @@ static int run_Address(int64_t binding, const int64_t *arguments) {
     return 0;
 }
 
+/* Returns the hint of `info`, or 0 unless it is a power of two. */
+static size_t get_alignment(int info) {
+    char text[32] = "";
+    int is_set = 0;
+    if (info != INFO_NULL)
+        CALL("Info_get", C_BINDING, info, (int64_t)"mpi_minimum_memory_alignment", sizeof text - 1, (int64_t)text, (int64_t)&is_set);
+    long alignment = is_set ? atol(text) : 0;
+    return alignment < 0 || alignment & (alignment - 1) ? 0 : alignment;
+}
+
 static int run_Alloc_mem(int64_t binding, const int64_t *arguments) {
     if (arguments[0] < 0) return CALL("Raise_error", binding, ERR_ARG, (int64_t)"The size for MPI_Alloc_mem is negative.");
-    if ((*(void **)arguments[2] = malloc(arguments[0]))) return 0;
+    size_t alignment = get_alignment(arguments[1]);
+    if (!posix_memalign((void **)arguments[2], alignment < 16 ? 16 : alignment, arguments[0])) return 0;
     return CALL("Raise_error", binding, ERR_NO_MEM, (int64_t)"MPI_Alloc_mem cannot allocate the size.");
 }
 

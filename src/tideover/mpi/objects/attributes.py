@@ -45,7 +45,8 @@ def _get_keyval(context: Context, handle: int) -> Keyval:
 def create_keyval(
     context: Context, copy_function: int, delete_function: int, extra_state: int, adapter: int
 ) -> int:
-    handle, kind = context.tables.allocate_handle("keyval"), _get_routine_kind(context)
+    handle = context.tables.allocate_handle("keyval", is_positive=context.is_open_mpi)
+    kind = _get_routine_kind(context)
     context.tables.keyvals[handle] = Keyval(
         handle, kind, copy_function, delete_function, extra_state, adapter, context.call.binding
     )

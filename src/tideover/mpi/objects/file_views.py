@@ -44,6 +44,13 @@ def compute_byte_offset(view: FileView, position: int) -> int:
     return next(_iterate_runs(view, position))[0] if view.filetype.size else view.displacement
 
 
+def is_within_one_run(view: FileView, position: int, byte_count: int) -> bool:
+    """Return whether `byte_count` bytes from `position` are in one run of one filetype."""
+    skipped_size = position * view.etype.size % view.filetype.size
+    ends = itertools.accumulate(size for _, size in list_runs(view.filetype))
+    return skipped_size + byte_count <= next(end for end in ends if end > skipped_size)
+
+
 def compute_end_position(view: FileView, file_size: int) -> int:
     """Return the number of etypes that start before the end of the file."""
     byte_count = 0

@@ -75,7 +75,7 @@ def open_file(
         context.write_integers(pointer_address, [size], "q")
     tables, byte = context.tables, get_predefined_maps()[HANDLES["BYTE"]]
     file = File(
-        handle=tables.allocate_handle("file"),
+        handle=tables.allocate_handle("file", is_positive=True),
         path=path,
         modes=modes,
         descriptor=descriptor,
@@ -96,6 +96,7 @@ def describe_file(tables: Tables, handle: int) -> FileDescription | None:
     file = tables.files.get(handle)
     if file is None or not tables.has_file_engine or not tables.is_active:
         return None
+    view = file.view.displacement, file.view.etype, file.view.filetype
     return FileDescription(
         file.descriptor,
         file.communicator,
@@ -104,12 +105,12 @@ def describe_file(tables: Tables, handle: int) -> FileDescription | None:
         can_write="RDONLY" not in file.modes,
         needs_handler=file.is_atomic or "SEQUENTIAL" in file.modes,
         pointer_address=file.pointer_address,
-        state=FileState(file.position, file.view.displacement, file.view.etype, file.view.filetype),
+        state=FileState(file.position, file.skipped_size, *view),
     )
 
 
 def set_state(file: File, state: FileState) -> None:
-    file.position = state.position
+    file.position, file.skipped_size = state.position, state.skipped_size
     file.view = FileView(state.displacement, state.etype, state.filetype)
 
 
@@ -212,7 +213,7 @@ def set_view(
             raise create_file_error("IO", file.path, problem)
     if not context.tables.has_file_engine:  # Otherwise the engine does it after this handler.
         yield from update_collectively(context, file, "REPLACE", 0)
-    file.view, file.position = view, 0
+    file.view, file.position, file.skipped_size = view, 0, 0
     return None
 
 
@@ -243,7 +244,7 @@ def move_pointer(context: Context, file: File, offset: int, whence: int) -> Step
     if is_shared:
         yield from update_collectively(context, file, "REPLACE", offset)
     else:
-        file.position = offset
+        file.position, file.skipped_size = offset, 0
 
 
 @register_steps("File_get_position_shared")

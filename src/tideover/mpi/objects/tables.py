@@ -1,16 +1,20 @@
 """What one rank's handles refer to. These structures are the saved form, in MessagePack."""
 
 import functools
+import itertools
+from collections.abc import Iterator
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tideover.errors import CorruptDataError
 from tideover.mpi.interface.abi import HANDLES
-from tideover.mpi.objects.type_maps import TypeMap
+from tideover.mpi.objects.saved_type_maps import SavedMap, flatten_maps, link_maps
+from tideover.mpi.objects.type_maps import TypeMap, get_predefined_maps
 
 FORMAT_VERSION = 1
-# The first handle of each kind, as in MPICH. All are negative, unlike Open MPI's Fortran handles.
+# The first handle of each kind, as in MPICH. All are negative. See `allocate_handle`.
 _FIRST_HANDLES = {
     "comm": 0x84000000,
     "group": 0x88000000,
@@ -22,6 +26,7 @@ _FIRST_HANDLES = {
     "win": 0xA0000000,
     "keyval": 0xA4000000,
 }
+_FIRST_POSITIVE_HANDLES = {"file": 1, "keyval": 0x25000000}
 # A hidden communicator of all ranks, for the routines that have no parent.
 BRIDGE_HANDLE, BRIDGE_CONTEXT = 0x44000002, 8
 # A communicator's handle with this bit is a hidden one of all ranks, whose context derives from
@@ -180,7 +185,7 @@ class File(Struct):
     modes: The names after "MPI_MODE_".
     descriptor: In the rank.
     communicator: The handle of its own duplicate.
-    position: The rank's file pointer, in etypes.
+    position: The rank's file pointer, in etypes. With Open MPI, `skipped_size` bytes may follow.
     window: The handle of the window with the shared pointer, which rank 0 has at `pointer_address`.
     split_byte_count: What the split collective call that has not ended has transferred.
     """
@@ -197,6 +202,7 @@ class File(Struct):
     pointer_address: int
     is_atomic: bool = False
     split_byte_count: int | None = None
+    skipped_size: int = 0
 
 
 class UserError(Struct):
@@ -228,6 +234,9 @@ class Tables(Struct, omit_defaults=True):
         agree, so it stays False in the images of an earlier release, in which some ranks may be
         past such a call and others before it.
     has_file_engine: The engine runs the transfers of files. It is False in those images too.
+    type_maps: Only in the saved form, in which the objects have placeholders. Each map is stored
+        once, so maps are identical after a restore if they were before it. `type_map_indices` has
+        the index for each item of `_list_type_maps`. Earlier releases stored the maps in place.
     """
 
     version: int
@@ -255,16 +264,21 @@ class Tables(Struct, omit_defaults=True):
     pool: dict[int, PoolEntry] = {}
     has_barriers: bool = False
     has_file_engine: bool = False
+    type_maps: list[SavedMap] = []
+    type_map_indices: list[int] = []
 
     @property
     def is_active(self) -> bool:
         return self.thread_level is not None and not self.is_finalized
 
-    def allocate_handle(self, kind: str) -> int:
+    def allocate_handle(self, kind: str, is_positive: bool = False) -> int:
+        """`is_positive` has no effect in an earlier release's image, whose client may reject it."""
         if self.free_handles.get(kind):
             return self.free_handles[kind].pop()
         index = self.handle_counts.get(kind, 0)
         self.handle_counts[kind] = index + 1
+        if is_positive and self.has_file_engine:
+            return _FIRST_POSITIVE_HANDLES[kind] + index
         return _FIRST_HANDLES[kind] + index - 2**32
 
     def release_handle(self, kind: str, handle: int) -> None:
@@ -299,8 +313,27 @@ def create_tables(rank: int, rank_count: int) -> Tables:
     return tables
 
 
+def _list_type_maps(tables: Tables) -> list[TypeMap]:
+    maps = [datatype.type_map for datatype in tables.datatypes.values()]
+    for file in tables.files.values():
+        maps += file.view.etype, file.view.filetype
+    return maps
+
+
+def _replace_type_maps(tables: Tables, maps: Iterator[TypeMap]) -> Tables:
+    """Return a shallow copy with `maps` in the order of `_list_type_maps`, and no saved maps."""
+    datatypes = {key: replace(item, type_map=next(maps)) for key, item in tables.datatypes.items()}
+    files = {
+        key: replace(file, view=FileView(file.view.displacement, next(maps), next(maps)))
+        for key, file in tables.files.items()
+    }
+    return replace(tables, datatypes=datatypes, files=files, type_maps=[], type_map_indices=[])
+
+
 def encode_tables(tables: Tables) -> bytes:
-    return msgspec.msgpack.encode(tables)
+    saved = _replace_type_maps(tables, itertools.repeat(get_predefined_maps()[HANDLES["BYTE"]]))
+    saved.type_maps, saved.type_map_indices = flatten_maps(_list_type_maps(tables))
+    return msgspec.msgpack.encode(saved)
 
 
 def decode_tables(data: bytes) -> Tables:
@@ -311,6 +344,10 @@ def decode_tables(data: bytes) -> Tables:
                 f"The saved MPI objects have format version {version}, and this release reads "
                 f"version {FORMAT_VERSION}."
             )
-        return msgspec.msgpack.decode(data, type=Tables)
-    except msgspec.DecodeError as error:
+        tables = msgspec.msgpack.decode(data, type=Tables)
+        if not tables.type_maps:
+            return tables
+        maps = link_maps(tables.type_maps)
+        return _replace_type_maps(tables, iter([maps[index] for index in tables.type_map_indices]))
+    except (msgspec.DecodeError, IndexError, StopIteration) as error:
         raise CorruptDataError(f"The saved MPI objects are invalid: {error}") from error
