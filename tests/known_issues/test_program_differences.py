@@ -41,6 +41,12 @@ int main(void) {
     return system("unset $(env | grep -o '^PMI_[A-Z_]*'); ./tool") || MPI_Finalize();
 }
 """
+VERSION_WRAPPER = r"""
+int main(void) {
+    int version, subversion;
+    return MPI_Get_version(&version, &subversion) || system("./model");
+}
+"""
 # Ranks 0 and 3 both name themselves as the root. No barrier of eight ranks uses their connection.
 TWO_ROOTS = r"""
 int main(void) {
@@ -67,6 +73,13 @@ def test_child_without_the_launcher_variables_is_a_singleton(tmp_path):
     compile_source(tmp_path, SINGLETON, "tool")
     executable = compile_source(tmp_path, SINGLETON_CALLER)
     assert run_ranks([executable], 2, working_directory=tmp_path) == ["0 of 1\n"] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=RankError, reason="RANK-705: the wrapper becomes the rank")
+def test_rank_can_be_started_by_a_wrapper_that_has_read_the_mpi_version(tmp_path):
+    compile_source(tmp_path, SINGLETON)
+    wrapper = compile_source(tmp_path, VERSION_WRAPPER, "wrapper")
+    assert run_ranks([wrapper], 2, working_directory=tmp_path) == ["0 of 2\n", "1 of 2\n"]
 
 
 @pytest.mark.usefixtures("kernel_support")
