@@ -514,6 +514,8 @@ class Coordinator:
             return
         if outcome.state == "failed" and any(map(_may_save_evidence, self._members.ordered)):
             return
+        if self._finish.is_stop_publishing():
+            return
         is_flushed = self._finish.is_flush_skipped() or not self._flush.is_behind()
         if not (self._restore_point.is_settled(is_awaited=True) and is_flushed):
             return

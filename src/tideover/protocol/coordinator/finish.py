@@ -102,13 +102,17 @@ class Finish:
         return self._describe_final_state() == "flushing"
 
     def is_stop_publishing(self) -> bool:
-        """Return whether a stop waits for its files in `output/`. A notice or a loss ends that."""
+        """Return whether a stop waits for its files in `output/`. A node's fault ends that."""
         newest, environment = self._log.tail.newest_commit, self._environment
         if newest is None or newest.is_final or self._termination.outcome != Outcome("stopped"):
             return False
         owners = list(map(self._map.get_owner, environment.groups))
         own_member = self._members.by_node.get(environment.leader.node_id)
-        return all(item and item.is_safe for item in (own_member, *owners)) and any(
+        can_publish = all(
+            item and item.is_safe and not item.state.is_store_unreachable
+            for item in (own_member, *owners)
+        )
+        return can_publish and any(
             item and item.state.published_commit_id != newest.checkpoint_id for item in owners
         )
 
