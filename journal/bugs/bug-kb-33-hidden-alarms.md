@@ -9,4 +9,5 @@
   A wait on a socket inside the sandbox could be decided, and is not.
 - **POSIX timers:** Any such timer used to hide a deadlock. The tracer now observes each `timer_settime`, so only one that is armed and sends a signal does. One with an absolute time or a CPU clock counts until it is disarmed.
 - **Cost:** A ptrace stop at each `alarm`, and each `setitimer` of ITIMER_REAL, and two at each `timer_settime`.
+  That call took 93, 194 and 216 µs, against 0.4 to 0.5 µs under bba3f8ca (measured: medians of 501 calls in 3 alternating runs, on 3 cores of a machine with a load of 90).
 - **Tests:** `test_wait_for_a_child_that_only_an_alarm_ends_is_no_deadlock`, `test_only_the_real_deadlock_is_diagnosed[handler without a timer]`, `[POSIX timer that is not armed]`, `tests/tracing/test_alarms.py`

@@ -10,3 +10,9 @@ Found by an independent tester (a language model). A rank that stopped a child w
 - Tests: `tests/tracing/test_stopped_processes.py`
 - Cost: None without a stopped process. `Process` has two more fields, with defaults.
 - Remains: A restore loses a continuation that `WCONTINUED` has not reported yet. The other obstacles of [the manual](../../docs/programs.md#what-stops-a-job) hold state that the kernel does not show or that a peer outside has, and stop the job by name.
+
+## CORE-702: a rank that is stopped inside an MPI call (open)
+
+Found by an independent tester (a language model). The rank parks by running the engine's code, which a stopped process does not do, so no checkpoint is taken until it is continued, and the job stops by name after half of `--max-loss`.
+A fix must let the stopped threads run up to the parking, with no handler and no report to the parent. It was not attempted.
+Test: `test_rank_that_is_stopped_in_an_mpi_call_is_saved`, an expected failure.

@@ -16,3 +16,16 @@ That of a timer or of `kill`, or one from outside, still had the effect.
   The [second filter](../thread-filter.md) reports exactly the calls that break this rule, so the tracer has seen those. A capture identifies the others.
 - Cost: In a process with threads, two stops in a raw `nanosleep` (musl, Go), a `poll` with a timeout and 0, 9, 128, 137, 256, 265, 384 or 393 entries, and a timed `FUTEX_WAIT` that is not private. glibc's sleeps and timed waits, and the engine's, have none.
 - Test: `test_sleeps_that_the_kernel_has_restarted_are_saved`
+
+## Cost of the stops
+
+Measured in a rank with a second thread: the median of 501 calls that do not wait, in µs, in 3 alternating runs on 3 cores of a machine with a load of 90.
+
+| Call | bba3f8ca | Now |
+|---|---|---|
+| Raw `nanosleep` of 0 ns, which includes the timer slack | 71 to 74 | 188 to 276 |
+| glibc's `nanosleep` of 0 ns | 67 to 75 | 68 to 76 |
+| `poll` of 9 entries with a timeout | 0.7 to 0.9 | 74 to 152 |
+| `poll` of 8 entries with a timeout | 0.7 to 0.9 | 0.7 to 0.9 |
+| Timed `FUTEX_WAIT` | 0.3 to 0.5 | 111 to 162 |
+| Timed `FUTEX_WAIT_PRIVATE` | 0.3 to 0.4 | 0.3 |

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from tests.faults import test_file_waits as file_waits
+from tests.harness import builds
 from tests.harness import gated_jobs as gated
 from tests.harness.commands import require_precondition, wait_until
 from tests.simulation.test_takeovers import NOTICE, list_methods, run_long_transfers
@@ -65,3 +66,28 @@ def test_takeover_succeeds_during_a_page_fault_of_a_call(job, monkeypatch):
         time.sleep(8)  # The length of the notice.
         job.kill_nodes([node])
     assert sandbox_job.finish()["rollback_count"] == 0
+
+
+@pytest.mark.xfail(strict=True, reason="CORE-702: a stopped rank cannot leave its MPI call")
+def test_rank_that_is_stopped_in_an_mpi_call_is_saved(sandbox_job):
+    """The child stops rank 1 once that sleeps, which it does only in its barrier."""
+    setup = r"""
+        MPI_Barrier(MPI_COMM_WORLD);
+        if (rank == 1 && !fork()) {
+            sprintf(path, "/proc/%d/stat", getppid());
+            for (char state = 0; state != 'S'; fclose(file))
+                CHECK(fscanf(file = fopen(path, "r"), "%*d %*s %c", &state));
+            kill(getppid(), SIGSTOP);
+            fputs("rank 1 is stopped\n", stderr);
+            pause();
+        }
+        if (rank == 0) pause();
+        MPI_Barrier(MPI_COMM_WORLD);
+    """
+    job = sandbox_job.job
+    executable = builds.build_model(job, "c", declarations="#include <signal.h>", setup=setup)
+    launcher = sandbox_job.start(2, 1, executable)
+    job.wait_until(lambda: "rank 1 is stopped" in launcher.stderr, "the stop")
+    command, obstacle = job.start_command("checkpoint"), "did not leave its MPI call"
+    job.wait_until(lambda: command.has_exited() or obstacle in launcher.stderr, "the cut")
+    assert command.returncode == 0
