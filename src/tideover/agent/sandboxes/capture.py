@@ -128,6 +128,8 @@ class Capture:
         self._byte_counts[index] = writer.finish()
 
     async def _write_files(self, references: tuple[FileReference, ...]) -> None:
+        if self._is_cancelled:  # The file server may be that of the next sandbox already.
+            return
         index = self._rank_count
         self._buffers[index], self._byte_counts[index] = await self._files.take_snapshot(
             self._create_label(index), self._request.step, list(references)
