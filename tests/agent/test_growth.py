@@ -43,3 +43,18 @@ def test_initialized_arrays_count_until_a_later_capture_is_as_small(monkeypatch)
         result = meter.extrapolate_costs(costs, checkpoint_id, GB // 5, 3 * GB, GB)
         results.append((result.transfer_seconds, result.has_grown))
     assert results == [(3, True), (0.2, False)]
+
+
+@pytest.mark.parametrize(("rank_bytes", "shared_bytes"), [(3 * GB, 0), (GB, 2 * GB)])
+def test_all_resident_memory_counts_after_a_capture_in_the_departure(
+    monkeypatch, rank_bytes, shared_bytes
+):
+    """CORE-604. Constant arrays may be filled, or shared memory added, before the hold."""
+    monkeypatch.setattr(growth, "read_rank_bytes", lambda: rank_bytes)
+    monkeypatch.setattr(growth, "read_shared_bytes", lambda: shared_bytes)
+    meter, costs = growth.GrowthMeter(None), Measurements(transfer_seconds=1)
+    asyncio.run(meter.note_capture("first", ()))
+    asyncio.run(meter.note_capture("early", ("first",), is_departing=True))
+    asyncio.run(meter.sample_shared_memory())
+    costs = meter.extrapolate_costs(costs, "early", GB, rank_bytes, GB)
+    assert (costs.transfer_seconds, costs.may_grow) == (3, True)

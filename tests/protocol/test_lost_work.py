@@ -112,3 +112,16 @@ def test_keep_retains_no_checkpoint_inside_a_step():
         commit = replace(commit, cut_number=number, is_boundary=number % 2 == 0)
         record = record.with_commit(commit, KeepPolicy(5))
     assert [item.checkpoint_id for item in record.earlier] == ["1-0-8", "1-0-6", "1-0-4"]
+
+
+def test_time_at_risk_of_the_lost_host_counts():
+    """CORE-601. The other groups have exited, so their clocks stand still."""
+    job = ScriptedJob(stage="collectives")
+    create_report = job._create_report
+    job._create_report = lambda node_id: replace(
+        create_report(node_id), seconds_at_risk=50.0 * (node_id == "node-1")
+    )
+    job.run_round()
+    job.kill("node-1")
+    job.run_round()
+    assert job.directives["node-0"].lost_work.seconds >= 50

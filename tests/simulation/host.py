@@ -24,6 +24,7 @@ from tideover.protocol.store_probe import MIN_FAILURE_COUNT
 # The share of a bundle that `UploadMeter` assumes to be in flight, for 40 GB.
 IN_FLIGHT_SHARE = MAX_IN_FLIGHT_BYTES / 40e9
 MISPREDICTED_SHARE = 0.01
+STATUS_WRITE_SECONDS = 2.0
 
 
 class Host:
@@ -55,7 +56,7 @@ class Host:
         self._upload_flows = {}
         self._fetch_flows = {}
         self._pull_callbacks = {}
-        self._store_error_time = -math.inf
+        self._store_error_time = self._status_written_at = -math.inf
         self._deferred_calls = []
         self._is_poll_scheduled = self._is_poll_timer_set = False
         self._monotonic_offset = world.random.uniform(0, 1e5)
@@ -167,7 +168,19 @@ class Host:
         now = self.world.now + self._monotonic_offset
         if self.world.random.random() < 0.1 and (status := self.machine.get_status(now)):
             self.world.invariants.check_status(status)
+        self._write_status(now)
         self.call_later(self.world.scenario.poll_seconds, self._tick)
+
+    def _write_status(self, now):
+        """The write draws no random number, so that it changes no seed's other events."""
+        if now < self._status_written_at + STATUS_WRITE_SECONDS:
+            return
+        self._status_written_at, status = now, self.machine.get_status(now)
+        if status and (work := status.unsaved_work) and self.world.store.is_reachable(self):
+            seconds = work.unobserved_seconds and work.unobserved_seconds + STATUS_WRITE_SECONDS
+            self.world.store.unsaved_work = msgspec.structs.replace(
+                work, unobserved_seconds=seconds
+            )
 
     def _submit_sample(self):
         progress = tuple(item.get_progress() for item in self.instances.values() if item.is_alive)
@@ -276,7 +289,9 @@ class Host:
             commit = order.earlier and store.get_earlier_commit(order.earlier)
             store.request(
                 self,
-                lambda: events.StoreRead(order.read_id, store.records[-1], *objects, commit),
+                lambda: events.StoreRead(
+                    order.read_id, store.records[-1], *objects, commit, store.unsaved_work
+                ),
                 self.deliver,
             )
 

@@ -21,6 +21,7 @@ class Store:
         self.records = [Record(index=0, kind="job", job=job)]
         self.bandwidth = Link(lambda: world.scenario.store_bundle_seconds)
         self.heartbeats = {}
+        self.unsaved_work = None
         self.bundles = {}
         self.upload_times = {}
         self.corrupt_keys = set()

@@ -23,6 +23,17 @@ def find_confirmed_commit(world):
     return commit
 
 
+def check_confirmed_commit(world):
+    """It must have the iterations that preceded the first loss of a node."""
+    fault_time = select_entries(world, history.NodeKilled)[0].time
+    steps = select_entries(world, history.StepReached)
+    iteration_count = sum(item.time < fault_time for item in steps)
+    commit = find_confirmed_commit(world)
+    images = world.invariants.images[commit.checkpoint_id].values()
+    assert min(image.iteration for image in images) >= iteration_count - 1 > 40
+    assert not commit.is_final
+
+
 @pytest.mark.parametrize("boundary_stride", [0, 1])
 @pytest.mark.parametrize(
     "faults",
@@ -54,13 +65,32 @@ def test_confirmed_checkpoint_has_the_work_that_a_rollback_undid(faults, boundar
         boundary_stride=boundary_stride,
         settings=SETTINGS,
     ):
-        fault_time = select_entries(world, history.NodeKilled)[0].time
-        steps = select_entries(world, history.StepReached)
-        iteration_count = sum(item.time < fault_time for item in steps)
-        commit = find_confirmed_commit(world)
-        images = world.invariants.images[commit.checkpoint_id].values()
-        assert min(image.iteration for image in images) >= iteration_count - 1 > 40
-        assert not commit.is_final
+        check_confirmed_commit(world)
+
+
+@pytest.mark.parametrize("boundary_stride", [0, 1])
+@pytest.mark.parametrize(
+    ("group_count", "faults"),
+    [
+        (1, (Fault(31, "kill", "owner"), Fault(45, "save_request"))),
+        (1, (Fault(31, "silent_kill", "owner"), Fault(45, "save_request"))),
+        (4, (Fault(31, "kill", "all"), Fault(50, "save_request"))),
+        (4, (Fault(31, "kill", "follower"), Fault(35, "save_request"), Fault(38, "kill", "all"))),
+    ],
+)
+def test_confirmed_checkpoint_has_the_work_of_hosts_that_are_all_lost(
+    group_count, faults, boundary_stride
+):
+    """CORE-601."""
+    for world in run_seeds(
+        *faults,
+        seed_count=3,
+        group_count=group_count,
+        step_count=300,
+        boundary_stride=boundary_stride,
+        settings=SETTINGS,
+    ):
+        check_confirmed_commit(world)
 
 
 def test_takeovers_and_pauses_do_not_delay_a_request():

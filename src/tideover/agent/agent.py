@@ -24,7 +24,7 @@ from tideover.agent.cache.transfers import Transfers
 from tideover.agent.context import NodeContext
 from tideover.agent.files.chunk_repair import find_local_copy
 from tideover.agent.files.publications import FilePublications
-from tideover.agent.growth import GrowthMeter, read_rank_bytes
+from tideover.agent.growth import SAMPLE_SECONDS, GrowthMeter, read_rank_bytes
 from tideover.agent.local_faults import DISK_ERRNOS, DescriptorReserve
 from tideover.agent.logs.durability import WRITE_SECONDS, LineDurability
 from tideover.agent.logs.reporting import Reporter, StandaloneReporter, SupervisedReporter
@@ -142,7 +142,10 @@ class Agent:
             else StandaloneReporter(context.store, settings.node_id, job)
         )
         self._lines = LineDurability(
-            context, self._reporter.logs, lambda: self._node.election.leader
+            context,
+            self._reporter.logs,
+            lambda: self._node.election.leader,
+            lambda: self._node.agent.plan.routes,
         )
         self._ranks = Instances(
             context, self._reporter.print_lines, self._reporter.print_error_text
@@ -151,6 +154,7 @@ class Agent:
         self._store_access = StoreAccess(context, job.identity)
         self._transfers = Transfers(context)
         self._growth = GrowthMeter(settings.link_bytes_per_second)
+        self._growth_lock = asyncio.Lock()
         self._publications = FilePublications(
             context,
             self._store_access.log,
@@ -249,7 +253,10 @@ class Agent:
                     self._ranks.slowdown.count_capture()
                 self._context.tasks.start(self._free_idle_buffers())
                 ids = (event.summary.checkpoint_id, self._node.agent.directive.retained_ids)
-                self._context.tasks.start(self._growth.note_capture(*ids))
+                is_departing = self._node.agent.is_departing
+                self._context.tasks.start(
+                    self._growth.note_capture(*ids, is_departing=is_departing)
+                )
             case events.LoadDone():
                 self._context.tasks.start(self._growth.note_load())
             case events.Noticed() | events.DrainRequested():
@@ -379,7 +386,7 @@ class Agent:
                 is_found = await run_in_thread(has_nonce, *arguments)
                 await self._context.network.reply(connection, is_found)
             case requests.LogBatchRequest():
-                self._reporter.logs.add_batch(request.name, request.data)
+                self._lines.add_batch_part(request)
                 await self._context.network.reply(connection, None)
             case requests.DrainRequest():
                 self._submit(events.DrainRequested(request.is_cancelled))
@@ -419,6 +426,10 @@ class Agent:
     async def _sample_rank_bytes(self) -> None:
         self._resources.rank_bytes = await run_in_thread(read_rank_bytes)
         self._submit_sample()
+        async with self._growth_lock:
+            while self._node.agent.is_departing:
+                await self._growth.sample_shared_memory()
+                await asyncio.sleep(SAMPLE_SECONDS)
 
     def _submit_sample(self) -> None:
         instances = self._ranks.instances.values()
@@ -462,15 +473,22 @@ class Agent:
         write_period, parameters = PeriodCounter(), self._settings.parameters
         unit_seconds = parameters.heartbeat_seconds / 2
         unit_count = math.ceil(STATUS_SECONDS_PER_NODE * parameters.group_count / unit_seconds)
+        previous_period_seconds = STATUS_WRITE_SECONDS
         while True:
             await self._ticker.wait(unit_count * unit_seconds)
-            is_write_due = write_period.advance(self._scale_period(STATUS_WRITE_SECONDS))
+            period_seconds = self._scale_period(STATUS_WRITE_SECONDS)
+            tick_seconds = unit_count * unit_seconds
+            if self._ticker.is_idle:
+                tick_seconds += parameters.idle_period_seconds
+            is_write_due = write_period.advance(period_seconds)
+            is_write_due |= period_seconds > previous_period_seconds
+            previous_period_seconds = period_seconds
             is_needed = is_write_due or self._is_supervised or not self._ticker.is_idle
             if is_needed and (status := self.get_status()):
                 self._idleness.note_status(status)
                 self._reporter.report_status(status)
-                if is_write_due:
-                    self._store_access.write_status(status)
+                if is_write_due or self._store_access.is_status_outdated(status):
+                    self._store_access.write_status(status, period_seconds + tick_seconds)
 
     def _scale_period(self, seconds: float) -> float:
         return IDLE_SLOWDOWN * seconds if self._ticker.is_idle else seconds
@@ -488,7 +506,7 @@ class Agent:
                     await asyncio.sleep(0.002)
         except TimeoutError:
             pass  # Only the event log's end and clean-up are left undone.
-        await self._lines.send_lines()
+        await self._lines.hand_over_lines()
 
     async def _save_lines(self, is_switch: bool) -> None:
         await self._reporter.record_unwritten_text(0.0 if is_switch else WRITE_SECONDS)

@@ -16,6 +16,7 @@ MIN_FILLED_SHARE = 0.25
 # A smaller transfer measures mostly latency, so its link is assumed to have at least this rate.
 MIN_MEASURED_BYTES = 32 << 20
 PRIOR_BYTES_PER_SECOND = 125e6
+SAMPLE_SECONDS = 1.0
 
 
 def read_rank_bytes() -> int:
@@ -23,10 +24,16 @@ def read_rank_bytes() -> int:
     return sum(item.anonymous_bytes for item in read_descendants().values() if item.role == "rank")
 
 
+def read_shared_bytes() -> int:
+    """Return the ranks' resident shared memory. A page counts for each rank that has used it."""
+    return sum(item.shared_bytes for item in read_descendants().values() if item.role == "rank")
+
+
 class GrowthMeter:
     """Compares resident sizes with each other, since a bundle omits zero and repeated pages.
 
     The first capture after an allocation is the exception: the steps may yet fill those pages.
+    A capture during the departure is another, since only a further one shows that they have.
     """
 
     def __init__(self, link_bytes_per_second: float | None) -> None:
@@ -34,8 +41,16 @@ class GrowthMeter:
         self._captured_bytes: dict[str, int] = {}  # By checkpoint id.
         self._loaded_bytes = 0
         self._first_capture_id = ""  # The first after the ranks have last doubled.
+        self._departure_ids: set[str] = set()
+        self._shared_bytes = 0
 
-    async def note_capture(self, checkpoint_id: str, retained_ids: tuple[str, ...]) -> None:
+    async def sample_shared_memory(self) -> None:
+        """Call this periodically during a departure."""
+        self._shared_bytes = await run_in_thread(read_shared_bytes)
+
+    async def note_capture(
+        self, checkpoint_id: str, retained_ids: tuple[str, ...], *, is_departing: bool = False
+    ) -> None:
         """Record the ranks' size, and forget it for the checkpoints that are not retained."""
         byte_count = await run_in_thread(read_rank_bytes)
         if byte_count > 2 * max(self._captured_bytes.values(), default=self._loaded_bytes):
@@ -43,6 +58,9 @@ class GrowthMeter:
         sizes = self._captured_bytes.items()
         self._captured_bytes = {key: size for key, size in sizes if key in retained_ids}
         self._captured_bytes[checkpoint_id] = byte_count
+        self._departure_ids.intersection_update(retained_ids)
+        if is_departing:
+            self._departure_ids.add(checkpoint_id)
 
     async def note_load(self) -> None:
         """The size after a load stands for that of any commit that this node has not captured."""
@@ -64,9 +82,21 @@ class GrowthMeter:
         if costs.transfer_seconds * bytes_per_second < MIN_MEASURED_BYTES:
             bytes_per_second = max(bytes_per_second, PRIOR_BYTES_PER_SECOND)
         bytes_per_second = min(bytes_per_second, self._max_bytes_per_second)
-        added_bytes = rank_bytes - committed_bytes
-        min_bytes = max(MIN_GROWTH_SHARE * committed_bytes, MIN_GROWTH_SECONDS * bytes_per_second)
-        if added_bytes < min_bytes:
+        has_grown = _exceeds_margin(rank_bytes, committed_bytes, bytes_per_second)
+        byte_count = bundle_bytes + rank_bytes - committed_bytes if has_grown else 0
+        resident_bytes = rank_bytes + self._shared_bytes
+        is_last_capture = committed_id in self._departure_ids
+        may_grow = is_last_capture and _exceeds_margin(
+            resident_bytes, bundle_bytes, bytes_per_second
+        )
+        if may_grow:
+            byte_count = max(byte_count, resident_bytes)
+        if not byte_count:
             return costs
-        seconds = max(costs.transfer_seconds, (bundle_bytes + added_bytes) / bytes_per_second)
-        return replace(costs, transfer_seconds=seconds, has_grown=True)
+        seconds = max(costs.transfer_seconds, byte_count / bytes_per_second)
+        return replace(costs, transfer_seconds=seconds, has_grown=has_grown, may_grow=may_grow)
+
+
+def _exceeds_margin(byte_count: int, known_bytes: int, bytes_per_second: float) -> bool:
+    min_bytes = max(MIN_GROWTH_SHARE * known_bytes, MIN_GROWTH_SECONDS * bytes_per_second)
+    return byte_count - known_bytes >= min_bytes

@@ -35,6 +35,7 @@ class ProcessUsage(NamedTuple):
     cpu_seconds: float
     role: Role = "rank"
     is_suspended: bool = False
+    shared_bytes: int = 0  # A part of `mapped_bytes`.
 
 
 def read_descendants() -> dict[int, ProcessUsage]:
@@ -54,7 +55,9 @@ def read_descendants() -> dict[int, ProcessUsage]:
             role = "rank" if depth >= _RANK_DEPTH else role
             seconds = ticks / _TICKS_PER_SECOND
             is_suspended = status["State"].startswith("T")
-            usages[pid] = ProcessUsage(anonymous, file + shared, peak, seconds, role, is_suspended)
+            usages[pid] = ProcessUsage(
+                anonymous, file + shared, peak, seconds, role, is_suspended, shared
+            )
     return usages
 
 

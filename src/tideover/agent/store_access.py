@@ -4,13 +4,15 @@ import itertools
 import time
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from tideover.agent.context import NodeContext
 from tideover.archive.earlier_commits import read_restorable_commit
 from tideover.errors import ConfigurationError, StoreError
 from tideover.protocol import events, instructions
 from tideover.protocol.messages import StoreHeartbeat
 from tideover.protocol.records import Record
-from tideover.protocol.status import JobStatus
+from tideover.protocol.status import JobStatus, StoredStatus, UnsavedWork
 from tideover.store import heartbeats
 from tideover.store.checkpoints import CheckpointStore
 from tideover.store.commit_log import CommitLog
@@ -18,6 +20,10 @@ from tideover.support.tasks import run_in_thread
 
 # A heartbeat that has not changed for this many failure timeouts is a dead node's.
 STALE_HEARTBEAT_TIMEOUTS = 10
+
+
+def _get_unsaved_work(status: JobStatus) -> UnsavedWork | None:
+    return status.unsaved_work if isinstance(status, StoredStatus) else None
 
 
 class StoreAccess:
@@ -28,6 +34,7 @@ class StoreAccess:
         self._context = context
         self._identity = identity
         self._is_leading = False
+        self._written_work: UnsavedWork | None = None
         self._checkpoints = CheckpointStore(context.store, context.job_id)
         self._next_writes: dict[str, Callable[[], None] | None] = {}
         self._seen_heartbeats: dict[str, tuple[int, float]] = {}
@@ -64,8 +71,21 @@ class StoreAccess:
         else:
             self._overwrite("heartbeat", lambda: heartbeats.write_heartbeat(store, heartbeat))
 
-    def write_status(self, status: JobStatus) -> None:
-        """Leave the status for commands that cannot reach the coordinator."""
+    def is_status_outdated(self, status: JobStatus) -> bool:
+        """Return whether the ranks have stopped, started or lost work since the last write."""
+        work, written = _get_unsaved_work(status), self._written_work or UnsavedWork()
+        return work is not None and (
+            (work.lost_work, work.hold_id) != (written.lost_work, written.hold_id)
+            or bool(work.unobserved_seconds) != bool(written.unobserved_seconds)
+        )
+
+    def write_status(self, status: JobStatus, period_seconds: float = 0.0) -> None:
+        """Leave the status for commands and the next coordinator, for `period_seconds` at most."""
+        if (work := _get_unsaved_work(status)) is None:
+            return  # The previous coordinator's has not been read yet.
+        if work.unobserved_seconds:
+            work = replace(work, unobserved_seconds=work.unobserved_seconds + period_seconds)
+        self._written_work, status = work, replace(status, unsaved_work=work)
         self._overwrite("status", lambda: heartbeats.write_status(self._context.store, status))
 
     def collect_garbage(self, instruction: instructions.CollectGarbage) -> None:
@@ -95,7 +115,8 @@ class StoreAccess:
         if tail.identity not in (None, self._identity):
             raise ConfigurationError("the job was started again with a different program")
         commit = read_restorable_commit(self.log, order.earlier) if order.earlier else None
-        return events.StoreRead(order.read_id, tail, found, tuple(stored), commit)
+        work = heartbeats.read_unsaved_work(store) if order.reads_unsaved_work else None
+        return events.StoreRead(order.read_id, tail, found, tuple(stored), commit, work)
 
     def _delete_stale_heartbeats(self) -> None:
         store, now = self._context.store, time.monotonic()

@@ -53,10 +53,15 @@ class NonceRequest(Request, frozen=True):
 
 
 class LogBatchRequest(Request, frozen=True):
-    """A batch of the ranks' logs that an exiting node could not write. Answered by None."""
+    """A part of a batch of the ranks' logs that a node could not write. Answered by None.
+
+    The parts of a batch follow each other, and each but the last has `remaining_bytes`.
+    """
 
     name: str
     data: bytes
+    offset: int = 0
+    remaining_bytes: int = 0
 
 
 class RankRequest(Request, frozen=True):

@@ -6,6 +6,9 @@ from tideover.agent.supervisor_messages import ErrorTextPrinted, LinesPrinted
 from tideover.launcher.cluster import Cluster, Observer
 from tideover.protocol import history
 
+# An agent then keeps the text itself. Its ranks block while too much of that is unconfirmed.
+WRITE_TIMEOUT_SECONDS = 1.0
+
 
 class LogObserver(Observer):
     """The launcher writes for all nodes, so the loss of a node loses no line."""
@@ -27,7 +30,7 @@ class LogObserver(Observer):
         await self._printer.wait_for_room()
 
     async def write_text(self) -> bool:
-        return await self._recorder.wait_for_write()
+        return await self._recorder.wait_for_write(WRITE_TIMEOUT_SECONDS)
 
     async def handle_error_text(self, text: ErrorTextPrinted) -> None:
         self._recorder.add_error_text(text)

@@ -17,6 +17,7 @@ from tideover.protocol.messages import (
     StoreHeartbeat,
 )
 from tideover.protocol.records import Commit, Record
+from tideover.protocol.status import UnsavedWork
 
 
 class Event(msgspec.Struct, frozen=True):
@@ -54,6 +55,7 @@ class StoreRead(Event, frozen=True):
     heartbeats: tuple[StoreHeartbeat, ...]
     stored: tuple[BundleKey, ...]
     earlier_commit: Commit | None = None
+    unsaved_work: UnsavedWork | None = None
 
 
 class Noticed(Event, frozen=True):

@@ -53,6 +53,7 @@ class ReadStore(Instruction, frozen=True):
         checkpoint_ids: Whose completely uploaded bundles to list.
         member_count: Read all heartbeats, whatever `node_ids` is, if there are more than this.
         earlier: A checkpoint of `--keep` whose whole commit to read.
+        reads_unsaved_work: Read that of the stored status.
     """
 
     read_id: str
@@ -60,6 +61,7 @@ class ReadStore(Instruction, frozen=True):
     checkpoint_ids: tuple[str, ...] = ()
     member_count: int | None = None
     earlier: EarlierCommit | None = None
+    reads_unsaved_work: bool = False
 
 
 class WriteHeartbeat(Instruction, frozen=True):

@@ -199,6 +199,7 @@ class LostWork(Value, frozen=True):
         call_count: The communication calls of the group that has made the most.
         lapsed_word: An interrupted step word that the program has not reached again, and need not.
         repeated_at: The epoch of the first checkpoint that includes the last lost work.
+        unobserved_seconds: For how long the ranks may have run beyond the interrupted step word.
     """
 
     epoch: Epoch = NO_EPOCH
@@ -206,6 +207,7 @@ class LostWork(Value, frozen=True):
     call_count: int = 0
     lapsed_word: int = 0
     repeated_at: Epoch = NO_EPOCH
+    unobserved_seconds: float = 0.0
 
 
 BackgroundWork = Literal["checkpoint", "flush", "transfer"]
@@ -446,6 +448,7 @@ class Measurements(Value, frozen=True):
         upload_seconds: The time in which the running uploads, at their present rate, would end
             their requests in flight and then send their bundles once more.
         used_memory_bytes: That of the ranks and of the cache.
+        may_grow: The departing node's ranks have much more resident memory than their bundle has.
         has_grown: The departing node's ranks have allocated much memory since the newest commit,
             so `transfer_seconds` is extrapolated to their present size.
         is_preparing: The node still allocates the slots for a capture of its grown ranks.
@@ -463,6 +466,7 @@ class Measurements(Value, frozen=True):
     used_memory_bytes: int = 0
     speed: CpuSpeed | None = None
     has_grown: bool = False
+    may_grow: bool = False
     is_preparing: bool = False
     fetch_times: tuple[tuple[BundleKey, float], ...] = ()
 

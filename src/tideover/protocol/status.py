@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 from tideover.protocol.identifiers import Epoch
+from tideover.protocol.messages import LostWork
 
 JobState = Literal[
     "starting",
@@ -48,6 +49,26 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     free_memory_bytes: int = 0
     relative_speed: float | None = None
     is_slow: bool = False
+
+
+class UnsavedWork(msgspec.Struct, frozen=True):
+    """What the store must tell a coordinator that follows the loss of the nodes.
+
+    Attributes:
+        lost_work: That of earlier rollbacks, with its `interrupted_word`.
+        word: The step word that the ranks have reached since.
+        seconds: Their running time since the newest commit; likewise `call_count`.
+        hold_id: The checkpoint at which they have stopped. Its load loses nothing.
+        unobserved_seconds: For how long they may run before the next write. 0 if they do not run.
+    """
+
+    lost_work: LostWork = LostWork()
+    interrupted_word: int = 0
+    word: int = 0
+    seconds: float = 0.0
+    call_count: int = 0
+    hold_id: str | None = None
+    unobserved_seconds: float = 0.0
 
 
 class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -105,6 +126,12 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     def has_ended(self) -> bool:
         """Whether the job has an outcome."""
         return self.state in ("finished", "failed", "stopped")
+
+
+class StoredStatus(JobStatus, frozen=True, kw_only=True):
+    """The status in the store. `unsaved_work` is None until the writer has read the last one."""
+
+    unsaved_work: UnsavedWork | None = None
 
 
 class SaveProgress(msgspec.Struct, frozen=True):

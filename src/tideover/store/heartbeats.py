@@ -6,7 +6,7 @@ from typing import TypeVar
 import msgspec
 
 from tideover.protocol.messages import StoreHeartbeat
-from tideover.protocol.status import JobStatus
+from tideover.protocol.status import JobStatus, StoredStatus, UnsavedWork
 from tideover.store.base import Store
 
 Hint = TypeVar("Hint")
@@ -45,6 +45,12 @@ def write_status(store: Store, status: JobStatus) -> None:
 def read_status(store: Store) -> JobStatus | None:
     """Return the status that a coordinator wrote last."""
     return _read_hint(store, STATUS_KEY, JobStatus)
+
+
+def read_unsaved_work(store: Store) -> UnsavedWork | None:
+    """Return that of the status that a coordinator wrote last."""
+    status = _read_hint(store, STATUS_KEY, StoredStatus)
+    return status.unsaved_work if status else None
 
 
 def _read_hint(store: Store, key: str, hint_type: type[Hint]) -> Hint | None:

@@ -73,14 +73,22 @@ class LogRecorder:
         """Return the data for `add_batch` on another node, or None if the store has it by now."""
         return self._writer.read_batch(name)
 
-    async def wait_for_write(self) -> bool:
-        """Return whether the store has all records so far, after the next write of `run`."""
+    async def wait_for_write(self, timeout_seconds: float | None = None) -> bool:
+        """Return whether the store has all records so far, after the next write of `run`.
+
+        After `timeout_seconds` the store counts as failing, until a write has succeeded.
+        """
         if self._writer.is_empty or self._is_store_failing:
             return self._writer.is_empty
         future: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
         self._waiters.append(future)
         self._flush_requested.set()
-        return await future
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                return await future
+        except TimeoutError:
+            self._is_store_failing = True
+            return False
 
     def write_before_commit(self) -> None:
         """Block until the store has all records so far, or raise `StoreError`.

@@ -37,6 +37,7 @@ from tideover.protocol.history import (
     AnyEntry,
     CoordinatorStarted,
     Entry,
+    InstanceStarted,
     NoticeReceived,
     Phase,
     PhaseStarted,
@@ -246,6 +247,8 @@ class StandaloneReporter:
         self._writer.add(entry)
         if isinstance(entry, CoordinatorStarted | NoticeReceived):
             self._ticks_per_flush = 1
+        elif isinstance(entry, InstanceStarted):
+            self._printer.invalidate_filter(entry.group)
         self.logs.handle_entry(entry)
         if description := describe_entry(entry):
             self._show_message(description)

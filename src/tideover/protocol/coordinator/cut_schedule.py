@@ -23,6 +23,8 @@ from tideover.protocol.takeover_policy import may_finish_late
 # The first commit precedes the launch. The next measures the costs, and finds any obstacle early.
 # So does one after the ranks' memory has doubled, which many programs allocate only later.
 FIRST_CUT_SECONDS = 10.0
+# The period of the checkpoints in a notice, as its share, while the node's bundle may grow.
+REPEAT_NOTICE_SHARE = 0.1
 # A periodic cut waits up to this long for nodes that allocate its slots while their ranks run.
 MAX_PREPARATION_SECONDS = 30.0
 # In a switch, the ranks have this share of a commit latency to stop where a shadow can stop too.
@@ -230,7 +232,10 @@ class CutSchedule:
         return is_automatic and self._grown_at > self._checkpoints.started_at
 
     def _needs_early_checkpoint(self) -> bool:
-        """Return whether a takeover may finish late, and no cut has followed its notice."""
+        """Return whether a takeover may finish late, and no cut has followed its notice.
+
+        Without a takeover it is repeated while the bundle may grow, to measure the real transfer.
+        """
         environment, costs = self._environment, self._costs
         # A spare can find a new coordinator a little later than the nodes that run ranks.
         age_seconds = environment.now - environment.started_at
@@ -242,5 +247,14 @@ class CutSchedule:
                 if are_spares_connected and group not in self._takeovers.by_group:
                     return True
                 if may_finish_late(costs.get_node_costs(owner), notice_seconds, margin_seconds):
+                    return True
+            elif owner.departure and owner.measurements.may_grow:
+                period = REPEAT_NOTICE_SHARE * (owner.deadline - owner.departure.started_at)
+                is_due = environment.now - self._checkpoints.started_at >= period
+                if (
+                    is_due
+                    and owner.slack_seconds > period
+                    and group not in self._takeovers.by_group
+                ):
                     return True
         return False

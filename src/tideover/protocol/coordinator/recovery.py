@@ -21,6 +21,7 @@ from tideover.protocol.coordinator.termination import Termination
 from tideover.protocol.identifiers import parse_epoch
 from tideover.protocol.messages import PlanHeader, Route
 from tideover.protocol.records import Outcome
+from tideover.protocol.status import UnsavedWork
 from tideover.protocol.steps import encode_step
 
 
@@ -44,6 +45,8 @@ class Recovery:
     lost_work: LostWorkTracker
     waiting_since: float | None = None
     _have_ranks_ended: bool = False
+    _has_adopted: bool = False
+    _is_delegated: bool = False
     _kind: Literal["start", "rollback", "relaunch"] = "start"
     _paused_at_id: str | None = None
     _departed_ids: dict[int, str] = field(default_factory=dict)
@@ -71,9 +74,30 @@ class Recovery:
     def adopt_pause(self, paused_at_id: str | None, departed_ids: dict[int, str]) -> None:
         """Continue the recovery of the coordinator that delegated its role."""
         self._paused_at_id, self._departed_ids = paused_at_id, dict(departed_ids)
+        self._is_delegated = True
+
+    def export_unsaved_work(self) -> UnsavedWork | None:
+        """Return what the loss of all nodes would undo, or None if that is not known yet."""
+        stored = self._restore_point.unsaved_work
+        if not self._has_adopted or self.lost_work.lacks_stored_work:
+            return stored
+        hold = self._checkpoints.get_captured_hold()
+        is_running = self._map.header.state == "running" and not self._have_ranks_ended
+        return self.lost_work.export_work(hold.checkpoint_id if hold else None, is_running)
 
     def adopt_plan(self) -> None:
         """Continue the running plan if all of its owners report it. Otherwise roll back."""
+        self._has_adopted = True
+        self._adopt_routes()
+        if self._map.header.state != "running" and not self._is_delegated:
+            self.lost_work.await_stored_work()
+            self._import_unsaved_work()
+
+    def _import_unsaved_work(self) -> None:
+        if self.lost_work.lacks_stored_work and (work := self._restore_point.unsaved_work):
+            self.lost_work.import_work(work)
+
+    def _adopt_routes(self) -> None:
         members = list(self._members.by_node.values())
         hosts = [member for member in members if member.state.instances]
         if not hosts:
@@ -130,6 +154,7 @@ class Recovery:
         # Ranks that have exited get no hold, and repeat no work after a load of the final commit.
         subject = self._log.tail.newest_commit if self.is_finishing else hold
         paused_at_id = subject.checkpoint_id if subject else self._paused_at_id
+        self.lost_work.note_lost_host(member)
         self.roll_back(f"{member.node_id} is lost: {reason}", groups)
         if member.is_safe or member.is_quarantined:
             self._log.count_sudden_loss()
@@ -151,6 +176,7 @@ class Recovery:
 
     def end_ranks(self) -> None:
         """The outcome is decided. The steps so far count as undone until a commit has them."""
+        self._import_unsaved_work()
         if not self._have_ranks_ended:
             self._have_ranks_ended = self._termination.outcome != Outcome("finished")
             self._note_interrupted_step()
@@ -161,6 +187,7 @@ class Recovery:
 
     def restore_groups(self) -> None:
         """Take every step towards `running` that the reports allow."""
+        self._import_unsaved_work()
         self._end_refused_sources()
         # Ranks that resumed on a node that is about to go would have to stop again at once.
         if self._map.header.state == "restoring":

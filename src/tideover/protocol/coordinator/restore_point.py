@@ -7,6 +7,7 @@ from tideover.protocol.coordinator.membership import Member
 from tideover.protocol.coordinator.store_reader import StoreReader
 from tideover.protocol.identifiers import BundleKey
 from tideover.protocol.records import Commit, Record
+from tideover.protocol.status import UnsavedWork
 
 # A holder that has only gone silent is awaited for this share of the running time that a revocation
 # would undo, up to this share of `max_loss_seconds`. See journal/silent-holders.md.
@@ -40,6 +41,11 @@ class RestorePoint:
         # Since when each bundle is missing: by the clock, and in time spent watching heartbeats.
         self._missing_since: dict[BundleKey, tuple[float, float]] = {}
         self._silent_ids: set[str] = set()  # The lost nodes that may return.
+
+    @property
+    def unsaved_work(self) -> UnsavedWork | None:
+        """What the previous coordinator's commits lacked; None until the store has answered."""
+        return self._reader.unsaved_work
 
     def note_removal(self, member: Member) -> None:
         """`member` is lost or evicted. It may only be paused, unless it is known to be ending."""

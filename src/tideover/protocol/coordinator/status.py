@@ -21,7 +21,7 @@ from tideover.protocol.coordinator.recovery import Recovery
 from tideover.protocol.coordinator.slow_nodes import SlowNodes
 from tideover.protocol.coordinator.takeovers import Takeovers
 from tideover.protocol.coordinator.termination import Termination
-from tideover.protocol.status import JobState, JobStatus, NodeStatus
+from tideover.protocol.status import JobState, NodeStatus, StoredStatus
 from tideover.protocol.steps import Stage
 
 
@@ -47,7 +47,7 @@ class StatusView:
     _slow_nodes: SlowNodes
     _cut_progress: CutProgress
 
-    def create_status(self, now: float) -> JobStatus:
+    def create_status(self, now: float) -> StoredStatus:
         """Return a snapshot of the job and its nodes."""
         tail, state = self._log.tail, self._get_job_state()
         newest, stored = tail.newest_commit, tail.newest_store_commit
@@ -57,7 +57,7 @@ class StatusView:
         has_declared_steps = newest is not None and newest.stage != "collectives"
         estimated_seconds = max(0, step - committed_step) * step_seconds
         outcome = tail.outcome or self._termination.outcome
-        return JobStatus(
+        return StoredStatus(
             state=state,
             step=step,
             step_count=committed_step if newest and newest.is_final else step_count,
@@ -76,6 +76,7 @@ class StatusView:
             message=(outcome and outcome.message) or self._describe_wait(state),
             is_failing=state == "stopping" and self._termination.failure is not None,
             nodes=self._list_nodes(now),
+            unsaved_work=self._recovery.export_unsaved_work(),
         )
 
     def _measure_risk(self, now: float, estimated_seconds: float, state: JobState) -> float:

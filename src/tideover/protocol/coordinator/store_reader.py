@@ -7,6 +7,7 @@ from tideover.protocol import events, instructions
 from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.liveness import HeartbeatTracker
 from tideover.protocol.records import Commit, EarlierCommit
+from tideover.protocol.status import UnsavedWork
 
 
 class StoreReader:
@@ -15,6 +16,7 @@ class StoreReader:
     Attributes:
         scanned_since: When the last completed scan was issued.
         earlier_commits: The answers to `request_earlier_commit`, by checkpoint id.
+        unsaved_work: What the previous coordinator wrote last; None before the first answer.
         woke_at: When this process last continued after a suspension.
     """
 
@@ -22,6 +24,7 @@ class StoreReader:
         self.heartbeats = HeartbeatTracker(environment.parameters.failure_timeout_seconds)
         self.scanned_since = self.woke_at = -math.inf
         self.earlier_commits: dict[str, Commit | None] = {}
+        self.unsaved_work: UnsavedWork | None = None
         self._requested_earlier: EarlierCommit | None = None
         self._environment = environment
         self._read: instructions.ReadStore | None = None
@@ -65,6 +68,7 @@ class StoreReader:
                 None if is_scan else (),
                 tuple(checkpoint_ids) if is_scan else (),
                 earlier=self._requested_earlier,
+                reads_unsaved_work=self.unsaved_work is None,
             )
             self._issued_at, self._needs_scan = environment.now, False
             environment.output.append(self._read)
@@ -76,6 +80,8 @@ class StoreReader:
         if self._read.node_ids is None:
             self.scanned_since = self._issued_at
             self.heartbeats.observe(event.heartbeats, self._environment.now)
+        if self._read.reads_unsaved_work:
+            self.unsaved_work = event.unsaved_work or UnsavedWork()
         if earlier := self._read.earlier:
             self.earlier_commits[earlier.checkpoint_id] = event.earlier_commit
             self._requested_earlier = None
