@@ -15,7 +15,12 @@ from tideover.filesystem.publication.file_writer import FileWriter, Guard, check
 from tideover.filesystem.publication.output_tree import OutputFile, OutputTree
 from tideover.filesystem.publication.paths import select_clashes
 from tideover.filesystem.publication.progress import ProgressLog
-from tideover.filesystem.publication.receipts import ANNOUNCED, append_receipt, read_receipts
+from tideover.filesystem.publication.receipts import (
+    ANNOUNCED,
+    append_receipt,
+    compute_summary_interval,
+    read_receipts,
+)
 from tideover.store.base import Store
 from tideover.store.commit_log import CommitLog
 from tideover.store.keys import InvalidKeyError
@@ -65,7 +70,7 @@ class RunningPublisher:
         self._job_id = job_id
         self._versions: dict[str, bytes] | None = None
         self._histories: dict[str, _FileHistory] = {}
-        self._publication_count = 0
+        self._publication_count = self._receipt_count = 0
 
     def publish(self, tree: OutputTree, guard: Guard, *, is_repeated: bool = False) -> None:
         """Write the files that are due. Raise `SupersededError` once `guard` returns False.
@@ -157,10 +162,14 @@ class RunningPublisher:
         assert self._versions is not None
         append_receipt(self._store, self._job_id, versions)
         self._versions.update(versions)
+        self._receipt_count += bool(versions)
+        if self._receipt_count >= compute_summary_interval(len(self._versions)):
+            read_receipts(self._store, self._job_id, may_summarize=True)
+            self._receipt_count = 0
 
     def _read_versions(self, tree: OutputTree) -> dict[str, bytes]:
         """A restored backup, or the user, can have changed `output/` since a receipt."""
-        versions = read_receipts(self._store, self._job_id)
+        versions = read_receipts(self._store, self._job_id, may_summarize=True)
         sizes = {}
         with contextlib.suppress(InvalidKeyError):
             sizes = list_output_sizes(self._store) if versions else {}
