@@ -119,3 +119,11 @@ def test_program_gets_a_variable_whose_name_is_no_identifier(job):
 def test_syntax_error_is_refused_at_the_start(job):
     assert job.start("--post", "echo 'a", "true").wait() == 2
     assert "--post" in job.launcher.stderr
+
+
+def test_program_gets_the_variables_that_a_shell_resets(job):
+    variables = {"IFS": ":", "OPTIND": "5", "PPID": "7"}
+    options = [word for name, value in variables.items() for word in ("-env", name, value)]
+    job.start("-n", 1, "--spares", 0, *options, "--pre", "true", "printenv", *variables)
+    job.finish()
+    assert job.launcher.stdout.splitlines() == list(variables.values())

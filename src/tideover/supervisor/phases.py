@@ -16,6 +16,7 @@ from tideover.supervisor.messages import GroupSettings
 from tideover.support.exits import describe_exit
 
 SHELL = "/bin/sh"
+_SHELL_VARIABLES = ("IFS", "OPTIND", "PPID")  # A POSIX shell sets these at its start.
 _NICE = shutil.which("nice", path=os.defpath) or "nice"
 _SETSID = shutil.which("setsid", path=os.defpath) or "setsid"
 # Exists from the start of a command until its success, with its option and then its exit status.
@@ -127,7 +128,7 @@ def _create_env_prefix(environment: Mapping[str, str]) -> list[str]:
     assignments = [
         f"{name}={value}"
         for name, value in environment.items()
-        if not (name.isascii() and name.isidentifier())
+        if name in _SHELL_VARIABLES or not (name.isascii() and name.isidentifier())
     ]
     # Without `nice`, `env` would take a program whose path has a `=` for an assignment.
     return ["/usr/bin/env", "--", *assignments, _NICE, "-n0", "--"] if assignments else []
