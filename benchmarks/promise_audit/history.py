@@ -66,6 +66,16 @@ def get_event_times(events: list[Item], name: str) -> dict[int, float]:
     return {event["index"]: event["time"] for event in reversed(events) if event["event"] == name}
 
 
+def is_upload_unlogged(bundle_events: list[Item]) -> bool:
+    """Return whether a node has fetched the bundle from the store, although no upload is logged.
+
+    A launcher that is killed loses the last second of all nodes' events.
+    """
+    is_fetched = any(event.get("source") == "store" for event in bundle_events)
+    names = {event["event"] for event in bundle_events}
+    return is_fetched and names.isdisjoint(("upload_started", "bundle_stored"))
+
+
 def check_copies(log: list[Item], events: list[Item], notes: list[str]) -> Iterator[str]:
     """Each commit's bundles were on two nodes, or in the store, when its append started."""
     start_times = get_event_times(events, "append_started")
@@ -76,7 +86,7 @@ def check_copies(log: list[Item], events: list[Item], notes: list[str]) -> Itera
         # A node that dies, or cannot write its last events, may have finished its upload.
         if event["event"] == "upload_started" and event["node_id"] not in exited_ids:
             uploader_ids[event["checkpoint_id"], event["group"]].add(event["node_id"])
-        if event["event"].startswith("bundle_") or event["event"] == "captured":
+        if event["event"].startswith("bundle_") or event["event"] in ("captured", "upload_started"):
             bundle_events[event["checkpoint_id"], event["group"]].append(event)
     verified_count = unverified_count = 0
     for record in log:
@@ -86,7 +96,8 @@ def check_copies(log: list[Item], events: list[Item], notes: list[str]) -> Itera
         for group, digest in enumerate(commit["digests"]):
             subject = f"group {group} of record {record['index']}"
             holders, is_stored = set(), False
-            for event in bundle_events[commit["checkpoint_id"], group]:
+            history = bundle_events[commit["checkpoint_id"], group]
+            for event in history:
                 if event.get("digest", digest) != digest:
                     yield f"P1: {event['node_id']} has another digest for {subject}"
                 if event.get("step", commit["step"]) != commit["step"]:
@@ -100,11 +111,15 @@ def check_copies(log: list[Item], events: list[Item], notes: list[str]) -> Itera
                     holders.discard(event["node_id"])
             if is_stored or (commit["level"] == "memory" and len(holders) >= 2):
                 verified_count += 1
-            elif append_time is None or any(
-                last_times.get(node_id, 0) < append_time + 1
-                for node_id in (
-                    *commit["holders"][group],
-                    *uploader_ids[commit["checkpoint_id"], group],
+            elif (
+                append_time is None
+                or is_upload_unlogged(history)
+                or any(
+                    last_times.get(node_id, 0) < append_time + 1
+                    for node_id in (
+                        *commit["holders"][group],
+                        *uploader_ids[commit["checkpoint_id"], group],
+                    )
                 )
             ):
                 unverified_count += 1
