@@ -11,7 +11,9 @@ from tideover.agent import memory, process_usage, resources
 from tideover.agent.cache import buffers, capacity
 from tideover.agent.cache.buffers import BufferPool, CacheError, get_capacity
 from tideover.agent.cache.bundles import Bundle, BundleCache
+from tideover.agent.cache.store_transfer import MAX_IN_FLIGHT_BYTES
 from tideover.agent.process_usage import ActivityMeter, GrowthEstimator, ProcessUsage
+from tideover.agent.resources import FLUSH_BUFFER_BYTES
 from tideover.protocol import events
 from tideover.protocol.messages import Failure
 from tideover.support.tasks import Tasks
@@ -119,6 +121,16 @@ def test_memory_for_the_first_checkpoint_is_touched_once_the_ranks_stop_growing(
             assert (node.pool.page_memory_bytes >= 2 * node.size * UNIT) == is_reserved
 
     asyncio.run(run())
+
+
+def test_budget_leaves_room_for_the_buffers_of_a_flush(tmp_path, monkeypatch):
+    """KB-71. The node has 64 MiB besides those buffers."""
+    node = SimulatedNode(tmp_path, monkeypatch)
+    free_bytes = MAX_IN_FLIGHT_BYTES + (64 << 20)
+    monkeypatch.setattr(capacity, "read_memory", lambda: memory.Memory(free_bytes, free_bytes))
+    monkeypatch.setattr(resources, "FLUSH_BUFFER_BYTES", FLUSH_BUFFER_BYTES)
+    node.pool.update_budget()
+    assert 48 << 20 < node.pool.memory_budget_bytes <= 64 << 20
 
 
 def test_spill_directory_in_memory_takes_nothing_beyond_the_budget(tmp_path, monkeypatch):

@@ -28,9 +28,10 @@ EMPTY_IMAGE_BYTES = 2_600_000
 STATE_BYTES = 10_000_000
 # docs/architecture.md: without a disk, and during a long flush, a node needs 3 + 4d times the
 # state, of which the ranks use 1. The share d of the state changes between two checkpoints.
-# The state also has the MPI client's libraries, which have outgrown `EMPTY_IMAGE_BYTES`.
-FIELD_BYTES, STATIC_BYTES = STATE_BYTES - EMPTY_IMAGE_BYTES, 4_000_000
-DOCUMENTED_CACHE = f"{2 * (STATIC_BYTES + FIELD_BYTES) + 4 * FIELD_BYTES}B"
+# The MPI client's libraries are no state: they count towards the manual's fixed 400 MiB. Of that,
+# the cache gets only two copies of the bytes by which they have outgrown `EMPTY_IMAGE_BYTES`.
+FIELD_BYTES, CLIENT_EXCESS_BYTES = STATE_BYTES - EMPTY_IMAGE_BYTES, 1_400_000
+DOCUMENTED_CACHE = f"{2 * STATE_BYTES + 4 * FIELD_BYTES + 2 * CLIENT_EXCESS_BYTES}B"
 with_cache_sizes = pytest.mark.parametrize(
     "cache_memory", [DOCUMENTED_CACHE, "200MB"], ids=["fault", "control"]
 )

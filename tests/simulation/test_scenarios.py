@@ -40,9 +40,14 @@ def test_delegation_just_before_the_deadline_loses_no_step():
     worlds = run_seeds(
         Fault(2, "reclaim", "all", 12), boot_seconds=11, step_count=50, forbidden_counts=LOSS_COUNTS
     )
-    worlds = [world for world in worlds if min(world.boot_durations[:4]) < 12]
-    assert len(worlds) > SEED_COUNT / 2
-    assert list_counts(worlds, "takeover_count") == [3] * len(worlds)
+    # All replacements of seed 0 boot after the deadline, so it resumes its hold from the store.
+    assert min(worlds[0].boot_durations[:4]) > 12
+    (hold_step,) = {
+        entry.step for entry in select_entries(worlds[0], history.Captured) if entry.is_hold
+    }
+    starts = select_entries(worlds[0], history.RecoveryFinished)
+    assert [entry.step for entry in starts] == [0, hold_step]
+    assert list_counts(worlds, "takeover_count") == [0] + [3] * (SEED_COUNT - 1)
 
 
 def test_newcomer_does_not_depose_a_delegate_after_a_store_outage():

@@ -3,6 +3,8 @@
 import sys
 from pathlib import Path
 
+import pytest
+
 from tests.harness import gated_jobs as gated
 from tideover.protocol import history
 
@@ -81,3 +83,17 @@ def test_takeover_on_one_machine_ends_the_source_that_holds_an_address(sandbox_j
     method, _ = reclaim_first_group(sandbox_job.job)
     finish_and_compare(sandbox_job, "address")
     assert method == "pause"
+
+
+@pytest.mark.timeout(900)
+def test_default_policy_starts_a_shadow_on_a_slow_link(sandbox_job):
+    """KB-65. A copy takes so long that no stall of a few seconds changes the decision."""
+    job = sandbox_job.job
+    sandbox_job.add_programs(PROGRAM)
+    sandbox_job.start(2, 1, "--link-bandwidth=1MB/s", "--notice=30m", "--max-loss=1h", PROGRAM.name)
+    job.wait_for_step(8)
+    sandbox_job.commit()
+    job.output_path.with_name("inbox").mkdir(exist_ok=True)
+    _, shadow_ends = reclaim_first_group(job)
+    finish_and_compare(sandbox_job)
+    assert len(shadow_ends) == 1
