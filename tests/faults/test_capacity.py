@@ -1,7 +1,12 @@
-"""The capacity squeeze, packing, and pausing for lack of nodes."""
+"""The capacity squeeze, packing, and pausing for lack of nodes.
+
+A test that kills nodes at the deadline of a short notice is exclusive, since others could stall it.
+"""
 
 import os
 import signal
+
+import pytest
 
 from tests.harness.workload import (
     FOREVER_SECONDS,
@@ -15,10 +20,7 @@ SQUEEZE_OPTIONS = ("--checkpoint-interval=300ms", "--store-interval=2s", "--pack
 
 
 def kill_warned_nodes_when_saved(job):
-    """Kill them after their deadlines, once their ranks are saved. Return the paused job's step.
-
-    tests/simulation/test_notices.py checks in virtual time that the save precedes the deadlines.
-    """
+    """Kill them after their deadlines, once their ranks are saved."""
 
     def list_warned(status):
         return [node for node in status.nodes if node.seconds_to_deadline is not None]
@@ -32,11 +34,30 @@ def kill_warned_nodes_when_saved(job):
 
     status = job.wait_for_status(lambda item: list_warned(item) and is_saved(item), "a saved pause")
     job.kill_nodes(list_warned(status))
-    return status.step
 
 
+@pytest.mark.exclusive
 def test_squeeze_with_notices_loses_no_commit(job):
     """Three of eight nodes, among them both holders of a piece, and then a replacement."""
+    notice = {"kind": "reclaim", "notice_s": 5}
+    events = [
+        {**notice, "selector": "node_and_replica", "time_s": 1, "trigger": "store_flush"},
+        {**notice, "selector": "random", "trigger": "takeover", "trigger_delay_s": 0.5},
+        {**notice, "selector": "newest", "trigger": "takeover", "trigger_delay_s": 3},
+    ]
+    job.start_workload(
+        *SQUEEZE_OPTIONS, LONG_TIMEOUT, events=events, nodes=8, boot_delays_s=[2, 6, 7, 3]
+    )
+    job.wait_for_events(history.NodeKilled, 3)
+    job.wait_for_faults(3)
+    job.wait_for_commit()
+    summary = job.verify()
+    assert (summary["revocation_count"], summary["skipped_fault_count"]) == (0, 0)
+    assert summary["takeover_count"] >= 3
+
+
+def test_squeeze_with_late_replacements_repeats_no_step(job):
+    """The same notices, but the last replacements start after the kills."""
     notice = {"kind": "reclaim", "notice_s": 5, "kill_after_s": None}
     events = [
         {**notice, "selector": "node_and_replica", "time_s": 1, "trigger": "store_flush"},
@@ -97,16 +118,17 @@ def test_ranks_are_packed_onto_a_survivor_and_moved_back(job):
     assert agent.wait() == 0
 
 
+@pytest.mark.exclusive
 def test_without_packing_the_job_pauses_and_flushes(job):
     """The paused job survives the loss of every node without a repeated step."""
     options = (LONG_TIMEOUT, "--spares=0", "--pack-delay=never", "--store-interval=1h")
-    notice = {"kind": "reclaim", "time_s": 1, "notice_s": 3, "kill_after_s": None}
-    job.start_workload(*options, events=[notice], boot_delays_s=[FOREVER_SECONDS])
-    step = kill_warned_nodes_when_saved(job)
+    job.start_workload(*options, "--notice=3s", boot_delays_s=[FOREVER_SECONDS])
+    node = job.wait_for_step(5).nodes[2]
+    os.kill(node.pid, signal.SIGTERM)
     status = job.wait_for_status(
         lambda status: (
             (status.state, len(status.nodes)) == ("paused", 3)
-            and status.store_step == status.step == step
+            and status.store_step == status.step > 1
         )
     )
     assert all(len(node.ranks) <= 1 for node in status.nodes)

@@ -21,7 +21,7 @@ def test_finished_job_has_final_state_after_loss_of_both_holders(job, has_fault)
         setup='state["field"] = np.random.default_rng(comm.rank).random(400_000)',
         step_count=step_count,
     )
-    options = ("--nodes", 4, "--flush-bandwidth", "8MB/s", "--failure-timeout", "3s")
+    options = ("--nodes", 4, "--flush-bandwidth", "1MB/s", "--failure-timeout", "3s")
     agents = [job.start_model_agent(*options) for _ in range(4)]
 
     def get_final_record():
@@ -56,7 +56,7 @@ def test_failure_of_the_program_survives_reclaim_of_coordinator(job, has_fault):
         """,
         step_count=UNBOUNDED_STEP_COUNT,
     )
-    options = ("--nodes=3", "--flush-bandwidth=8MB/s", "--spares=0", "--checkpoint-interval=2s")
+    options = ("--nodes=3", "--flush-bandwidth=1MB/s", "--spares=0", "--checkpoint-interval=2s")
     launcher = job.start_model(*options, "--notice=2s")
     status = job.wait_for_status(lambda item: item.step >= 180 and item.committed_step)
     job.gates.release()
