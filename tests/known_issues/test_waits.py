@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 
 from tests.faults import test_file_waits as file_waits
-from tests.harness import builds
 from tests.harness import gated_jobs as gated
 from tests.harness.commands import require_precondition, wait_until
 from tests.simulation.test_takeovers import NOTICE, list_methods, run_long_transfers
@@ -70,23 +69,28 @@ def test_takeover_succeeds_during_a_page_fault_of_a_call(job, monkeypatch):
 
 @pytest.mark.xfail(strict=True, reason="CORE-702: a stopped rank cannot leave its MPI call")
 def test_rank_that_is_stopped_in_an_mpi_call_is_saved(sandbox_job):
-    """The child stops rank 1 once that sleeps, which it does only in its barrier."""
-    setup = r"""
-        MPI_Barrier(MPI_COMM_WORLD);
-        if (rank == 1 && !fork()) {
-            sprintf(path, "/proc/%d/stat", getppid());
-            for (char state = 0; state != 'S'; fclose(file))
-                CHECK(fscanf(file = fopen(path, "r"), "%*d %*s %c", &state));
-            kill(getppid(), SIGSTOP);
-            fputs("rank 1 is stopped\n", stderr);
-            pause();
-        }
-        if (rank == 0) pause();
-        MPI_Barrier(MPI_COMM_WORLD);
-    """
+    source = b"""
+import os, signal
+from gate import pass_gate
+from mpi4py import MPI
+
+if MPI.COMM_WORLD.rank == 0:
+    signal.pause()
+elif not os.fork():
+    pass_gate()
+    os.kill(os.getppid(), signal.SIGSTOP)
+    os.write(2, b"rank 1 is stopped\\n")
+    signal.pause()
+MPI.COMM_WORLD.Barrier()
+"""
     job = sandbox_job.job
-    executable = builds.build_model(job, "c", declarations="#include <signal.h>", setup=setup)
-    launcher = sandbox_job.start(2, 1, executable)
+    sandbox_job.add_input("model.py", source)
+    launcher = sandbox_job.start(2, 1, "model.py")
+    (process,) = gated.list_rank_processes(job, gated.find_node(sandbox_job.advance_to_gate(0), 1))
+    sandbox_job.commit()
+    path, number = Path(f"/proc/{process.pid}/syscall"), Call.POLL.value
+    wait_until(lambda: path.read_text().startswith(f"{number} "), "the sleep in the barrier")
+    job.gates.release()
     job.wait_until(lambda: "rank 1 is stopped" in launcher.stderr, "the stop")
     command, obstacle = job.start_command("checkpoint"), "did not leave its MPI call"
     job.wait_until(lambda: command.has_exited() or obstacle in launcher.stderr, "the cut")
