@@ -6,11 +6,14 @@ import pty
 import signal
 import subprocess
 import termios
+import threading
 
 import pytest
 
-from tests.harness.commands import TIDEOVER, TIMEOUT_SECONDS, wait_until
+from tests.harness.commands import TIDEOVER, TIMEOUT_SECONDS, poll_until, wait_until
 from tests.harness.gated_jobs import find_node
+from tideover.launcher.cluster import _DRAIN_TIMEOUT_SECONDS
+from tideover.launcher.launcher import EXIT_GRACE_SECONDS
 from tideover.store.commit_log import CommitLog
 
 pytestmark = pytest.mark.usefixtures("kernel_support")
@@ -88,6 +91,37 @@ def test_suspended_launcher_delays_no_takeover_and_loses_no_line(job, is_source_
     for rank in "01":
         expected = [[rank, part, str(index)] for part in "01" for index in range(2000)]
         assert [line for line in lines if line[0] == rank] == expected
+
+
+def test_launcher_prints_the_backlogs_of_a_job_that_has_finished(job, s3):
+    """CORE-701. The first lines wait for the stored logs, beyond all timeouts of the exit.
+
+    The spare has no text, so the launcher learns the outcome from it at once.
+    """
+    is_resumed, is_released = threading.Event(), threading.Event()
+
+    def hold_listing(request):
+        if is_resumed.is_set() and "rank-logs" in request.query.get("prefix", ""):
+            is_released.wait(TIMEOUT_SECONDS)
+        return s3.forward_request(request)
+
+    s3.handle_request = hold_listing
+    (job.directory / "model.py").write_text(PROGRAM.replace("range(2000)", "range(1200)"))
+    launcher = job.start("--nodes", 3, "--spares", 1, *OPTIONS[2:])
+    job.wait_until(lambda: job.gates.arrivals, "the first gate")
+    job.wait_for_status(lambda status: len(status.nodes) == 4, "the spare")
+
+    launcher.process.send_signal(signal.SIGSTOP)
+    job.gates.release()
+    job.wait_until(lambda: "finished" in job.run_command("status"), "the outcome")
+    is_resumed.set()
+    launcher.process.send_signal(signal.SIGCONT)
+    poll_until(launcher.has_exited, EXIT_GRACE_SECONDS + _DRAIN_TIMEOUT_SECONDS + 4)
+    is_released.set()
+
+    assert launcher.wait() == 0, launcher.stderr
+    lines = launcher.stdout.splitlines()
+    assert len(lines) == len(set(lines)) == 7200
 
 
 def test_suspended_launcher_blocks_a_rank_that_prints_without_limit(job):

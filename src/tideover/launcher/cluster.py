@@ -108,6 +108,7 @@ class Cluster:
         self._fork_client = fork_client
         self._tasks: set[asyncio.Task[None]] = set()
         self._node_tasks: set[asyncio.Task[None]] = set()
+        self._reading_tasks: dict[socket.socket, asyncio.Task[None]] = {}
         core_count = len(os.sched_getaffinity(0))
         self._start_semaphore = asyncio.Semaphore(max(_MIN_CONCURRENT_START_COUNT, core_count))
         self._start_timers: dict[str, asyncio.TimerHandle] = {}
@@ -156,6 +157,7 @@ class Cluster:
         await self._wait_for_nodes(grace_seconds)
         self.kill_all()
         await self._wait_for_nodes(_DRAIN_TIMEOUT_SECONDS)
+        await self._finish_reading()
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
@@ -202,6 +204,13 @@ class Cluster:
     async def _wait_for_nodes(self, timeout_seconds: float) -> None:
         if self._node_tasks:
             await asyncio.wait(self._node_tasks, timeout=timeout_seconds)
+
+    async def _finish_reading(self) -> None:
+        """Handle the rest of each stream without a timeout, since a backlog can hold much text."""
+        for connection in self._reading_tasks:
+            connection.shutdown(socket.SHUT_RDWR)
+        if self._reading_tasks:
+            await asyncio.wait(self._reading_tasks.values())
 
     async def _watch_fork_server(self) -> None:
         self.end(Outcome("failed", await self._fork_client.read_messages()))
@@ -254,6 +263,7 @@ class Cluster:
             elif self.is_stopping:
                 node.send(RequestStop())
             reading = self.start_task(self._read_messages(node, stream))
+            self._reading_tasks[connection] = reading
             try:
                 exit_code = await self._fork_client.wait_for_exit(node.id)
                 was_usable = node.is_usable
@@ -264,6 +274,7 @@ class Cluster:
                 connection.shutdown(socket.SHUT_RDWR)
                 await asyncio.wait([reading])
             finally:
+                del self._reading_tasks[connection]
                 reading.cancel()
                 await asyncio.wait([reading])
         if exit_code >= 0 and not self.outcome.done():
