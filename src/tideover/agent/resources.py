@@ -203,7 +203,8 @@ class NodeResources:
             for item in (usages, read_descendants())
         )
         runtime_bytes = FLUSH_BUFFER_BYTES + SANDBOX_BYTES * bool(restored_bytes)
-        growth_bytes += max(MIN_RUNTIME_BYTES, int(runtime_bytes * context.settings.memory_share))
+        shared_bytes = int(runtime_bytes * context.settings.memory_share)
+        growth_bytes += max(shared_bytes, min(runtime_bytes, MIN_RUNTIME_BYTES))
         self._rank_pids = [pid for pid, usage in usages.items() if usage.role == "rank"]
         self.rank_bytes = sum(usages[pid].anonymous_bytes for pid in self._rank_pids)
         self.activity.add_sample(usages, time.monotonic())
