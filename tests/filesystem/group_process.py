@@ -73,6 +73,15 @@ def run_init(settings, fuse_descriptor, connection):
             fork_process(run_rank, rank_connection)
 
 
+def create_proc_directory(settings):
+    """Return a substitute for the sandbox's /proc, which has only the root of pid 1."""
+    directory = Path(settings.work_directory).with_name("proc")
+    (directory / "1").mkdir(parents=True, exist_ok=True)
+    with contextlib.suppress(FileExistsError):
+        (directory / "1" / "root").symlink_to(settings.work_directory)
+    return os.open(directory, os.O_PATH)
+
+
 def run_group(settings, user_id, is_old_kernel, snapshot_bytes, descriptors):
     if is_old_kernel:
         kernel_protocol.REQUESTED_FLAGS &= ~int(kernel_protocol.InitFlag.DIRECT_IO_ALLOW_MMAP)
@@ -86,6 +95,7 @@ def run_group(settings, user_id, is_old_kernel, snapshot_bytes, descriptors):
     os.umask(0o022)
     fuse_descriptor = os.open("/dev/fuse", os.O_RDWR)
     fuse_descriptors = fuse_descriptor, os.open("/dev/fuse", os.O_RDWR)
+    fuse_descriptors += (create_proc_directory(settings),)
     arguments = settings, fuse_descriptors, commands, events, snapshot_bytes
     server_pid = fork_process(run_memory_server, *arguments)
     os.close(fuse_descriptors[1])

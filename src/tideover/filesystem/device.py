@@ -1,9 +1,12 @@
 """Reads the kernel's requests from `/dev/fuse`, and writes the replies."""
 
 import asyncio
+import collections
 import dataclasses
 import errno
 import fcntl
+import functools
+import itertools
 import os
 import time
 from collections.abc import Callable, Coroutine
@@ -22,9 +25,10 @@ from tideover.filesystem.refused_requests import RefusedRequests
 from tideover.filesystem.request_gate import RequestGate
 from tideover.filesystem.small_transfers import SmallTransfers
 from tideover.filesystem.waits import REFUSAL_ERRNO
+from tideover.support.libc import read_cached_size
 
 # The mounted connection, and an unused open of the device. Linux 6.1 clones the first into the
-# second only if both were opened in one user namespace. A third is the sandbox's /proc.
+# second only if both were opened in one user namespace. The third is the sandbox's /proc.
 FuseDescriptors = tuple[int, ...]
 
 _MOUNT_POLL_SECONDS = 0.002
@@ -32,6 +36,7 @@ _MAX_BACKGROUND_REQUESTS = 0xFFFF  # The kernel would hold back a RELEASE beyond
 _WRITE = int(Opcode.WRITE)
 _MAX_BATCH_COUNT = 32  # The requests that are dispatched before the loop's other work.
 _OPCODES_WITHOUT_REPLY = (Opcode.FORGET, Opcode.BATCH_FORGET)
+_RESIZING_OPCODES = (Opcode.SETATTR, Opcode.FALLOCATE)
 
 
 @dataclasses.dataclass(slots=True)
@@ -61,11 +66,16 @@ def _may_wait_for_lock(opcode: int, request: Request) -> bool:
     return bool(command == LOCK_DIRECTORY_IOCTL and not operation & fcntl.LOCK_NB)
 
 
+def _read_size_in_root(proc_descriptor: int, name: bytes) -> int:
+    return read_cached_size(b"/proc/thread-self/fd/%d/1/root/%s" % (proc_descriptor, name))
+
+
 class FuseDevice:
     """`handlers` answer the requests. The kernel treats ENOSYS for `fsync` as a success.
 
     Attributes:
         eager_handlers: Those that use no `asyncio.timeout`, and so can start outside a task.
+        resize_counts: By inode, the unanswered requests during which the kernel ignores its sizes.
     """
 
     small_transfers: SmallTransfers
@@ -76,7 +86,10 @@ class FuseDevice:
         self.eager_handlers: set[Handler] = set()
         self.gate = RequestGate()
         self.can_map_direct_files = False
+        self.resize_counts: collections.Counter[int] = collections.Counter()
         self._descriptor, self._clone_descriptor = descriptors[:2]
+        self._descriptors, self._lookup_numbers = descriptors, itertools.count()
+        self._own_lookups: dict[bytes, Callable[[], Coroutine[Any, Any, bytes]]] = {}
         self._node_ids, self._tasks = node_ids, tasks
         self._buffer = memoryview(bytearray(fuse.MAX_TRANSFER_BYTES + 4096))
         self._lock_waits: dict[int, asyncio.Event] = {}
@@ -173,6 +186,25 @@ class FuseDevice:
         body = fuse.STORE_OUT.pack(inode, size - 1, 1) + last_byte
         await self._page_threads.send_notification(fuse.pack_notification(fuse.NOTIFY_STORE, body))
 
+    @functools.cached_property
+    def _lookup_threads(self) -> InvalidationThreads:
+        return InvalidationThreads(self._descriptors[2], 3, _read_size_in_root)
+
+    async def apply_entry(
+        self, root: int, pack_entry: Callable[[], Coroutine[Any, Any, bytes]]
+    ) -> int:
+        """Make the kernel look up a temporary name of a file, and return its size afterwards.
+
+        No notification lowers that size. `pack_entry` replies, even if the gate is closed.
+        """
+        name = b"%ssize-%d" % (INODE_NAME_PREFIX, next(self._lookup_numbers))
+        self._own_lookups[name + b"\0"] = pack_entry
+        try:
+            return await self._lookup_threads.send_notification(name)
+        finally:
+            del self._own_lookups[name + b"\0"]
+            self.invalidate_name((root, name))
+
     def invalidate_name(self, name: Name) -> None:
         """Have the kernel drop a directory entry soon."""
         for parent_id in self._node_ids.list_ids(name[0]):
@@ -220,6 +252,11 @@ class FuseDevice:
             if event := self._lock_waits.get(fuse.UINT64.unpack_from(request.body)[0]):
                 event.set()
             return
+        if self._own_lookups and opcode == Opcode.LOOKUP and request.body in self._own_lookups:
+            self._tasks.start_task(
+                self._reply_to_own_lookup(unique, self._own_lookups[request.body]())
+            )
+            return
         if _may_wait_for_lock(opcode, request):
             request.interrupted = self._lock_waits[unique] = asyncio.Event()
         if opcode not in self.handlers:
@@ -235,12 +272,25 @@ class FuseDevice:
                 if opcode == _WRITE and fuse.is_mapped_write(request.body):
                     self._mapped_writes.add(task := self._tasks.start_task(reply))
                     task.add_done_callback(self._mapped_writes.remove)
+                elif opcode in _RESIZING_OPCODES:
+                    self.resize_counts[request.inode] += 1
+                    task = self._tasks.start_task(reply)
+                    task.add_done_callback(lambda _: self._end_resize(request.inode))
                 elif may_start_eagerly and self.handlers[opcode] in self.eager_handlers:
                     self._tasks.start_eagerly(reply)
                 else:
                     self._tasks.start_task(reply)
             elif opcode not in _OPCODES_WITHOUT_REPLY:
                 self._send_reply(unique, 0, result)
+
+    def _end_resize(self, inode: int) -> None:
+        self.resize_counts -= collections.Counter([inode])
+
+    async def _reply_to_own_lookup(self, unique: int, result: Coroutine[Any, Any, bytes]) -> None:
+        try:
+            self._send_reply(unique, 0, await result)
+        except PROGRAM_ERRORS as error:
+            self._send_reply(unique, error.errno or errno.EACCES, b"")
 
     async def _await_reply(
         self, opcode: int, unique: int, request: Request, result: Coroutine[Any, Any, bytes]

@@ -4,7 +4,7 @@ An invalidation waits, uninterruptibly, for locks that other requests hold. If t
 killed meanwhile and that thread shared its descriptors, `/dev/fuse` would stay open, those requests
 would never end, and nothing could end the process. So these threads have a descriptor table of
 their own, with a clone of the device. The kernel then fails the server's requests as soon as its
-other threads have exited.
+other threads have exited. The same holds for a lookup in the server's own mount.
 """
 
 import asyncio
@@ -23,31 +23,39 @@ _MAX_MESSAGE_BYTES = 2048
 
 
 class InvalidationThreads:
-    """`thread_count` threads that write notifications to the device `clone_descriptor`."""
+    """`thread_count` threads that call `apply_message` with `descriptor` and each message."""
 
-    def __init__(self, clone_descriptor: int, thread_count: int) -> None:
+    def __init__(
+        self,
+        descriptor: int,
+        thread_count: int,
+        apply_message: Callable[[int, bytes], int] = os.write,
+    ) -> None:
         self._socket, thread_socket = create_socket_pair()
         self._socket.setblocking(False)
-        self._futures: dict[bytes, asyncio.Future[None]] = {}
+        self._futures: dict[bytes, asyncio.Future[int]] = {}
         self._ids = itertools.count()
         self._send_mutex = asyncio.Lock()
         with thread_socket:
-            _start_threads(thread_socket.fileno(), clone_descriptor, thread_count)
+            _start_threads(thread_socket.fileno(), descriptor, thread_count, apply_message)
         asyncio.get_running_loop().add_reader(self._socket, self._receive_result)
 
-    async def send_notification(self, notification: bytes) -> None:
-        """Return once the kernel has applied `notification`."""
+    async def send_notification(self, notification: bytes) -> int:
+        """Return the result once the kernel has applied `notification`, or 0 after an error."""
         loop, notification_id = asyncio.get_running_loop(), UINT64.pack(next(self._ids))
         future = self._futures[notification_id] = loop.create_future()
         async with self._send_mutex:  # The loop has one writer for each socket.
             await loop.sock_sendall(self._socket, notification_id + notification)
-        await future
+        return await future
 
     def _receive_result(self) -> None:
-        self._futures.pop(self._socket.recv(UINT64.size)).set_result(None)
+        reply = self._socket.recv(2 * UINT64.size)
+        self._futures.pop(reply[: UINT64.size]).set_result(*UINT64.unpack(reply[UINT64.size :]))
 
 
-def _start_threads(channel: int, device: int, thread_count: int) -> None:
+def _start_threads(
+    channel: int, device: int, thread_count: int, apply_message: Callable[[int, bytes], int]
+) -> None:
     has_own_table = threading.Event()
 
     def start_thread(function: Callable[[], None]) -> None:
@@ -55,10 +63,11 @@ def _start_threads(channel: int, device: int, thread_count: int) -> None:
 
     def write_notifications() -> None:
         while message := os.read(channel, _MAX_MESSAGE_BYTES):
+            result = 0
             # It fails if the kernel has nothing cached, or if the connection has ended.
             with contextlib.suppress(OSError):
-                os.write(device, message[UINT64.size :])
-            os.write(channel, message[: UINT64.size])
+                result = apply_message(device, message[UINT64.size :])
+            os.write(channel, message[: UINT64.size] + UINT64.pack(result))
 
     def run_first_thread() -> None:
         call_kernel(Call.UNSHARE, _CLONE_FILES)

@@ -25,8 +25,9 @@ from tideover.filesystem.concurrency import KeyedMutexes, gather_results
 from tideover.filesystem.context import ServerContext
 from tideover.filesystem.inodes import Inodes
 from tideover.filesystem.kernel_inodes import CacheSession
+from tideover.filesystem.kernel_protocol import pack_absent_reply, pack_entry_reply
 from tideover.filesystem.peers import remote
-from tideover.filesystem.records import MAX_FILE_BYTES, is_private
+from tideover.filesystem.records import MAX_FILE_BYTES, Attributes, is_private
 from tideover.filesystem.tables import Table
 
 _ONLY_ATTRIBUTES = -1  # As the offset of an invalidation.
@@ -191,7 +192,32 @@ class PageCaches:
             await self._context.device.invalidate_pages(inode, offset, size)
             if is_whole_flush:
                 known.dropped_read_count = max(known.dropped_read_count, read_count)
+            if not size and not self._context.is_restoring:
+                await self._lower_size(inode)
         return is_open
+
+    async def _lower_size(self, inode: int) -> None:
+        """Give the kernel the size after a truncation. Below its own it reads zeros beyond the end.
+
+        It discards a reply if it has changed the attributes since the request. It also does during
+        its own change of the size, which may wait for this truncation, and then sets the size.
+        """
+        context, size = self._context, MAX_FILE_BYTES
+
+        async def pack_entry() -> bytes:
+            nonlocal size
+            home = context.placement.get_home(inode)
+            attributes = await self._call(home, self.get_home_attributes, inode)
+            size = attributes.size
+            if context.kernel.find_inode(inode) is None:
+                return pack_absent_reply(0)
+            context.kernel.add_lookup(attributes)
+            return pack_entry_reply(inode, attributes, 0, 0)
+
+        while inode not in context.device.resize_counts:
+            kernel_size = await context.device.apply_entry(context.layout.root.inode, pack_entry)
+            if kernel_size <= size:
+                break
 
     @remote
     async def mark_forwarded(self, inode: int) -> None:
@@ -199,6 +225,10 @@ class PageCaches:
             known.is_forwarded = True
 
     # On the home.
+
+    @remote
+    async def get_home_attributes(self, inode: int) -> Attributes:
+        return self._inodes.get_attributes(inode)
 
     @remote
     async def add_session(

@@ -202,8 +202,7 @@ def enter_sandbox(
         if connection is not None and fuse_descriptor is not None:
             mounts.mount_fuse(settings.mount_directory, fuse_descriptor)
             descriptors = [fuse_descriptor, os.open(mounts.FUSE_DEVICE, os.O_RDWR)]
-            if settings.shares_proc:
-                descriptors.append(mounts.create_detached_proc())
+            descriptors.append(mounts.create_detached_proc())
             with connection:
                 send_descriptors(connection, b"\0", descriptors)
         confinement.close_other_descriptors([*kept_descriptors, exit_writer])

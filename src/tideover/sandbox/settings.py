@@ -33,7 +33,6 @@ class SandboxSettings(msgspec.Struct, frozen=True, kw_only=True):
             below a read-only one. Without a file server, they are the host's own.
         hidden_paths: These do not exist below a read-only directory. The file server hides others.
         cpu: What the ranks see instead of the machine's.
-        shares_proc: The file server gets a /proc of the sandbox.
     """
 
     mount_directory: str
@@ -42,7 +41,6 @@ class SandboxSettings(msgspec.Struct, frozen=True, kw_only=True):
     writable_directories: tuple[str, ...] = ()
     hidden_paths: tuple[str, ...] = ()
     cpu: VirtualCpu | None = None
-    shares_proc: bool = False
 
 
 @functools.cache

@@ -109,7 +109,6 @@ def _enter_sandbox(
         ),
         hidden_paths=files.hidden_paths,
         cpu=VirtualCpu(settings.virtual_cpu_level) if settings.virtual_cpu_level else None,
-        shares_proc=files.checks_output_writers,
     )
     return enter_sandbox(
         sandbox_settings,
