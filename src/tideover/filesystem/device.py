@@ -207,10 +207,14 @@ class FuseDevice:
 
     def invalidate_name(self, name: Name) -> None:
         """Have the kernel drop a directory entry soon."""
+
+        async def send_notification(notification: bytes) -> None:
+            await self._name_threads.send_notification(notification)
+
         for parent_id in self._node_ids.list_ids(name[0]):
             body = fuse.INVAL_ENTRY_OUT.pack(parent_id, len(name[1])) + name[1] + b"\0"
             notification = fuse.pack_notification(fuse.NOTIFY_INVAL_ENTRY, body)
-            self._tasks.start_task(self._name_threads.send_notification(notification))
+            self._tasks.start_task(send_notification(notification))
 
     def _negotiate(self, body: bytes) -> bytes:
         low_flags, high_flags = fuse.INIT_IN.unpack_from(body)

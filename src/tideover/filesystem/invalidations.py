@@ -43,7 +43,8 @@ class InvalidationThreads:
     async def send_notification(self, notification: bytes) -> int:
         """Return the result once the kernel has applied `notification`, or 0 after an error."""
         loop, notification_id = asyncio.get_running_loop(), UINT64.pack(next(self._ids))
-        future = self._futures[notification_id] = loop.create_future()
+        self._futures[notification_id] = loop.create_future()
+        future = self._futures[notification_id]
         async with self._send_mutex:  # The loop has one writer for each socket.
             await loop.sock_sendall(self._socket, notification_id + notification)
         return await future
