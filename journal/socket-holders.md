@@ -25,7 +25,7 @@ The supervisor borrows a socket to pass it to its rank or to drain it, and asks 
 
 - **Handshakes.** All started at once, with a timeout of 5 s. Now a node has at most 1,024, divided among its peers. A waiting one is dropped if the peer has connected the pair, so few pairs have two sockets.
 - **Descriptors in flight.** A computing rank reads no notice, and its unread sockets count against the user's limit. They now take at most an eighth of it.
-- **The cut.** The supervisor read one `AddConnection` in each turn, and each turn of a cut sums all links. With 6 x 48 ranks, a cut during the first exchange took 336 s. It now reads all that wait.
+- **The cut.** The supervisor read one `AddConnection` in each turn, and each turn of a cut sums all links. With 6 x 48 ranks, a cut during the first exchange took 336 s. It now reads all that wait (`tests/supervisor/test_connection_batches.py`).
 - **The byte counts** of a stalled node take 12 µs per socket. Above 1,000 sockets they are skipped while connections arrive, and reused for up to a quarter of the failure timeout.
 
 ## Results
