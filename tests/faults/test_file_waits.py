@@ -240,11 +240,12 @@ def test_wait_for_the_store_that_no_freeze_can_end_does_not_fail_the_job(job, ca
 
 
 @pytest.mark.parametrize(
-    ("interval", "step"), [("0.3s", ""), ("5m", "os.stat('/proc/self')")], ids=["cut", "rank"]
+    ("interval", "call"), [("0.3s", "None"), ("5m", "os.stat('/proc/self')")], ids=["cut", "rank"]
 )
-def test_lost_work_directory_is_a_fault_of_the_node(job, interval, step):
+def test_lost_work_directory_is_a_fault_of_the_node(job, interval, call):
     """CORE-110. A cut or a rank is the first to miss the sandbox's mounts."""
-    job.write_program(step=step and f"import os; {step}", is_held=True)
+    # The removal may be late, so the call is repeated at the gate of the last step.
+    job.write_program(step=f"{call}\nif step == 199: gate.pass_gate(comm, lambda: {call})")
     expected = job.run_reference()
     options = (f"--checkpoint-interval={interval}", *gated.LONG_FAILURE_TIMEOUT)
     directories = [job.root / f"work-{index}" for index in range(2)]
