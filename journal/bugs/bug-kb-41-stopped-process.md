@@ -7,9 +7,10 @@ Found by an independent tester (a language model). A rank that stopped a child w
   A restore stops the new process before it has handlers, and lets the parent consume the report if the original had. The SIGCHLD is discarded like that of a zombie.
 - A thread can be held before another one stops or continues its process. So once all are held, each thread of a stopped process takes one more ptrace stop, which shows the final state.
 - A stopped thread is stepped out of the vDSO with all signals blocked. A second pending SIGSTOP is dropped, as SIGCONT would drop it.
+- A restore also lost a continuation that `WCONTINUED` had not reported yet. The tracer sees the same flag as the parent, so a capture reads it with one `waitid(WNOWAIT)` for each child. A restore stops and continues the new process, and discards the SIGCONT.
 - Tests: `tests/tracing/test_stopped_processes.py`
-- Cost: None without a stopped process. `Process` has two more fields, with defaults.
-- Remains: A restore loses a continuation that `WCONTINUED` has not reported yet. The other obstacles of [the manual](../../docs/programs.md#what-stops-a-job) hold state that the kernel does not show or that a peer outside has, and stop the job by name.
+- Cost: One system call for each child in a capture. `Process` has three more fields, with defaults.
+- Remains: The other obstacles of [the manual](../../docs/programs.md#what-stops-a-job) hold state that the kernel does not show or that a peer outside has, and stop the job by name.
 
 ## CORE-702: a rank that is stopped inside an MPI call (open)
 

@@ -13,11 +13,8 @@ from tests.faults import test_file_waits as file_waits
 from tests.harness import gated_jobs as gated
 from tests.harness.commands import require_precondition, wait_until
 from tests.simulation.test_takeovers import NOTICE, list_methods, run_long_transfers
-from tests.tracing.conftest import driver
 from tideover.supervisor.idle_threads import list_thread_states
 from tideover.support.libc import Call
-
-__all__ = ["driver"]
 
 
 @pytest.mark.xfail(strict=True, reason="KB-42: a bound address makes a takeover wait for a commit")
@@ -25,15 +22,6 @@ def test_takeover_of_a_group_with_a_host_address_needs_no_commit():
     for world in run_long_transfers(NOTICE, has_host_address=True):
         methods = require_precondition(list_methods(world), "a takeover")
         assert "pause" not in methods
-
-
-@pytest.mark.xfail(strict=True, reason="KB-41: a restore loses an unreported continuation")
-def test_continuation_of_a_child_is_reported_after_a_restore(driver):
-    driver.start_expressions("child = subprocess.Popen(['sleep', 'infinity'])")
-    driver.evaluate("child.send_signal(signal.SIGSTOP), os.waitpid(child.pid, os.WUNTRACED)")
-    driver.evaluate("os.kill(child.pid, signal.SIGCONT)")
-    driver.restore()
-    assert driver.evaluate("os.waitpid(child.pid, os.WCONTINUED | os.WNOHANG)[0]")
 
 
 @pytest.mark.xfail(strict=True, reason="KB-34: a wait on an inner socket hides a deadlock")

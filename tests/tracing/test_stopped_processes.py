@@ -1,5 +1,6 @@
 """KB-41: a process that the program has stopped by a signal is saved, and stays stopped."""
 
+import os
 import signal
 
 import psutil
@@ -52,6 +53,30 @@ def test_stopped_child_keeps_its_wait_status_and_pending_signals(driver, number,
     assert driver.evaluate("__import__('select').select([child.stdout], [], [], 0)[0]") == []
     driver.evaluate("os.kill(child.pid, signal.SIGCONT)")
     assert driver.evaluate("child.communicate()[0]") == "handled\nline\n"
+    assert driver.call("get_events") == []
+
+
+@pytest.mark.parametrize("is_reported", [False, True])
+def test_continued_child_keeps_its_wait_status_and_gets_no_signal(driver, is_reported):
+    handler = 'signal.signal(signal.SIGCONT, lambda *_: os.write(1, b"continued" + bytes([10])))'
+    driver.start_expressions(
+        ECHO_CHILD.replace("threading, time", f"threading, time, os; {handler}")
+    )
+    driver.evaluate("os.kill(child.pid, signal.SIGSTOP), wait_for_stop(0)")
+    driver.evaluate("bool(signal.sigwait([signal.SIGCHLD]))")
+    # Unlike `kill`, this cannot run the handler in the second thread.
+    driver.evaluate("__import__('ctypes').CDLL(None).tgkill(child.pid, child.pid, signal.SIGCONT)")
+    driver.evaluate("bool(signal.sigwait([signal.SIGCHLD]))")
+    assert driver.evaluate("child.stdout.readline()") == "continued\n"
+    wait_expression = "os.waitpid(child.pid, os.WCONTINUED | os.WUNTRACED | os.WNOHANG)[1]"
+    if is_reported:
+        assert os.WIFCONTINUED(driver.evaluate(wait_expression))
+
+    for _ in range(2):
+        driver.restore()
+    assert driver.evaluate("signal.SIGCHLD in signal.sigpending()") is False
+    assert os.WIFCONTINUED(driver.evaluate(wait_expression)) != is_reported
+    assert driver.evaluate("child.communicate('line')[0]") == "line"
     assert driver.call("get_events") == []
 
 

@@ -84,6 +84,8 @@ def save_hierarchy(
         process.is_stopped = stopped[pid].is_group_stopped
         if process.is_stopped and parent_pid in stopped:
             process.stop_signal = _wait_for_stop(stopped[parent_pid], pid, os.WNOWAIT)
+        elif parent_pid in stopped:
+            process.is_continued = stopped[pid].trees.statuses.is_continued(pid)
         live_processes.append(InspectedProcess(stopped[pid], section, label, answers[pid], fields))
         for tid in stopped[pid].threads:
             children = procfs.read_file(f"/proc/{pid}/task/{tid}/children").split()
@@ -225,9 +227,12 @@ class _HierarchyBuilder(_Relations):
                 self.created.pop(process.pid).terminate(process.wait_status)
 
     def stop_processes(self) -> None:
-        """`restore_signals` discards the SIGCHLD that this sends."""
+        """`restore_signals` discards the SIGCHLD and SIGCONT that this sends."""
         for process in self.processes.values():
-            if process.is_stopped:
+            if process.is_continued:
+                self.created[process.pid].enter_group_stop(signal.SIGSTOP)
+                self.created[process.pid].leave_group_stop()
+            elif process.is_stopped:
                 self.created[process.pid].enter_group_stop(process.stop_signal or signal.SIGSTOP)
                 if not process.stop_signal and process.parent_pid in self.created:
                     _wait_for_stop(self.created[process.parent_pid], process.pid)

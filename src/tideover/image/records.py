@@ -312,6 +312,7 @@ class Process(Record):
     """`parent_tid` is the thread whose child it is. A zombie has a `wait_status` and no `state`.
 
     If it `is_stopped` by a signal, `stop_signal` is what its parent's wait(2) has yet to report.
+    `is_continued` means that the parent's WCONTINUED has yet to report the end of a stop.
     """
 
     pid: int
@@ -324,6 +325,7 @@ class Process(Record):
     has_exit_signal: bool = True  # SIGCHLD.
     is_stopped: bool = False
     stop_signal: int = 0
+    is_continued: bool = False
 
 
 class SystemVObject(Record):

@@ -62,8 +62,9 @@ def _return_signals_to_timers(pending: dict[int, list[bytes]], timers: list[Posi
 def restore_signals(process: StoppedProcess, signals: Signals, calls: CallQueue) -> None:
     """Call after the process's zombies exist. All its signals are blocked until the thaw."""
     batch = calls.get_batch(process.leader)
-    # The default action discards the SIGCHLD of the processes that the restore has ended.
-    batch.add_call(Call.RT_SIGACTION, signal.SIGCHLD, bytes(ACTION_BYTES), 0, SIGNAL_SET_BYTES)
+    # The default action discards these signals, which `restore_hierarchy` has caused.
+    for discarded in (signal.SIGCHLD, signal.SIGCONT):
+        batch.add_call(Call.RT_SIGACTION, discarded, bytes(ACTION_BYTES), 0, SIGNAL_SET_BYTES)
     for index, number in enumerate(SIGNAL_NUMBERS):
         action = signals.actions[index * ACTION_BYTES : (index + 1) * ACTION_BYTES]
         if any(action):  # A new process has the default.

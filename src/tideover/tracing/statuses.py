@@ -80,6 +80,11 @@ class StatusQueue:
             return 0
         return 0 if result is None else result.si_status
 
+    def is_continued(self, pid: int) -> bool:
+        """Return whether WCONTINUED would report the held `pid`. Its parent sees the same flag."""
+        result = os.waitid(os.P_PID, pid, WAIT_ALL | os.WCONTINUED | os.WNOHANG | os.WNOWAIT)
+        return result is not None and result.si_code == os.CLD_CONTINUED
+
     def is_unreaped(self, tid: int) -> bool:
         """Return whether `tid` is a child or tracee that still has a status to report."""
         try:

@@ -302,8 +302,16 @@ class StoppedProcess:
         # In an orphaned process group, only SIGSTOP has that effect.
         is_stopped = any(map(self.leader.take_stop_signal, (number, signal.SIGSTOP)))
         assert is_stopped
+        self._set_group_stop(True)
+
+    def leave_group_stop(self) -> None:
+        """Continue this new process, which sends SIGCHLD and leaves SIGCONT pending."""
+        os.kill(self.pid, signal.SIGCONT)
+        self._set_group_stop(False)
+
+    def _set_group_stop(self, is_stopped: bool) -> None:
         for thread in self.threads.values():
-            self.trees.tracees[thread.tid].is_group_stopped = True
+            self.trees.tracees[thread.tid].is_group_stopped = is_stopped
             thread.run_to_event_stop()
 
     def read_memory(self, address: int, size: int) -> bytes:
