@@ -117,8 +117,10 @@ class FileContents:
         self.fetch_chunk = lambda digest: known_segments.get(digest) or fetch(digest)
         self._read_chunk = functools.lru_cache(CACHED_CHUNK_COUNT)(self.fetch_chunk)
         digests = {digest for item in manifests for digest in (*item.metadata, *item.contents)}
-        segments = map_in_threads(self.fetch_chunk, digests, RECORD_THREAD_COUNT)
-        self.segments = dict(zip(digests, segments, strict=True))
+        self.segments = {item: known_segments[item] for item in digests if item in known_segments}
+        missing_digests = digests - self.segments.keys()
+        segments = map_in_threads(fetch, missing_digests, RECORD_THREAD_COUNT)
+        self.segments.update(zip(missing_digests, segments, strict=True))
         self._tables: dict[int, _GroupTables] = {}
         self._table_lock = threading.Lock()
         self._metadata = [[self.segments[digest] for digest in item.metadata] for item in manifests]

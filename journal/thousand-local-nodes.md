@@ -1,0 +1,24 @@
+# 1,000 nodes on one machine, with default settings
+
+**Problem** (OLD-4, KB-56). With `bba3f8ca`, an independent tester (a language model) ran a small Python program on 1,000 nodes and 32 cores: 2,471 false losses, 7 rollbacks, all 125 GB, and 7 minutes to the first step.
+
+## Causes and changes
+
+| Cause | Evidence | Change |
+|---|---|---|
+| All agents shared one scheduler autogroup, and each rank had its own | While 250 nodes started their ranks on 4 cores, all agents together got a tenth of the CPU time, and a healthy coordinator was replaced | A session for each agent |
+| The coordinator's work grows with the nodes, while its share of a core falls with them | At 1,000 nodes, one of three runs had 396 problems and a false election at the default of 5 s | Above 150 nodes, `run`'s default timeout grows with the square of the nodes: 32 s for 1,010 on 32 cores |
+| Each false loss started a replacement at once | The tester's run | Of the lost nodes that exist and have no injected fault, 8 are replaced in each failure timeout. A return cancels the latest request |
+| A node of one Python rank had 99 MiB of private memory | With the changes above, 6 of 6 runs fell below 2 GB of available memory, where the benchmark killed them | From 64 nodes on, a node's fork server is a fork of the launcher's: 69 MiB |
+| The caches took 85% of what was left, and kept only a thousandth of the runtime's reserve each | The same runs | 8 MiB for each node |
+| At the finish every node passed the segments that it already had through 32 threads | A sample had 30,213 threads at a `pid_max` of 32,768, and 3 of 3 runs were still finishing 80 to 105 s later | Only missing segments get threads |
+
+A supervisor descends from its node's fork server, whose memory must never have held the token or a credential. So the launcher's fork server no longer gets either:
+each agent reads them from a memory file, after it has forked its server. Smaller jobs keep a new interpreter for each node, since the shared imports delay the first node.
+
+A real fleet's replacements are other machines, and `--max-nodes` bounds them. Its provisioning is unchanged.
+
+## Rejected, without a trial
+
+- A timeout that grows after each false loss would break the promise that a silent node is found within `--failure-timeout`.
+- One template process that forks every node's server: the server would be neither the agent's child nor in its process group, on which the memory budget and the injected faults rely.
