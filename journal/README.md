@@ -3,11 +3,13 @@
 Each file records one decision or one test, with its numbers and what failed. Files are not updated: many describe the mechanisms that
 [images replaced](one-mechanism.md), whose last commit is `abdf0b4d`. [`bugs/`](bugs) has a file for each bug, of those mechanisms and of the present one: its cause, and its fix or why it is open.
 
+- [1,000 nodes on one machine, with default settings](thousand-local-nodes.md)
 - [`--restart-from` is a first commit that has only files](restart-from-as-files.md)
 - [`output/` of a sandbox: compare bytes at the finish, and delete nothing before it](output-reconciliation.md)
 - [`tideover verify`](verify.md)
 - [`verify` compares whole runs](verify-of-whole-runs.md)
 - [A check of process images](process-image-check.md)
+- [A chunk's key is never used twice, so its deletion needs no lock](chunk-collection.md)
 - [A copy counts only if its static pages were verified](static-page-damage.md)
 - [A damaged chunk is repaired, or computed again](damaged-chunks.md)
 - [A deletion is fenced by the creation of the next job](fenced-deletions.md)
@@ -50,9 +52,11 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [Fault tests on real processes](fault-tests.md)
 - [Faults on separate machines](separate-machines.md)
 - [Files outside the output directory](outside-files.md)
+- [Fixes that the redesign dropped](dropped-fixes.md)
 - [Flow control](flow-control.md)
 - [Flushes and restores that outlast reclaims](store-level.md)
 - [Forwarding an unmodified model's MPI calls](forwarded-calls.md)
+- [Giving up depends on progress](giving-up-by-progress.md)
 - [GROMACS and a coupled model](coupled-models.md)
 - [Hidden state](hidden-state.md)
 - [Huge pages](huge-pages.md)
@@ -60,6 +64,7 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [Independent check of the promises](promise-check.md)
 - [Independent test with new programs](independent-test-of-programs.md)
 - [Independent tests of `bba3f8ca`, and of its fixes](independent-tests-of-format-4.md)
+- [Independent tests of limits, waits and their fixes](independent-tests-of-limits-and-waits.md)
 - [Inputs without `--input`: the first record in the store is final](input-records.md)
 - [Intel's Fortran, flang and their OpenMP runtimes](fortran-compilers.md)
 - [Live takeover](live-takeover.md)
@@ -93,12 +98,14 @@ Each file records one decision or one test, with its numbers and what failed. Fi
 - [Replacing nodes on Slurm and AWS](fleet-capacity.md)
 - [Restore in place](restore-in-place.md)
 - [Review of the changed fault tests](review-of-the-changed-fault-tests.md)
+- [Review of the changes that nobody had reviewed (KB-66, KB-67)](review-of-the-unreviewed-changes.md)
 - [Review of the ported tests](review-of-the-ported-tests.md)
 - [Review of the source for maintainability](maintainer-review.md)
 - [Review of the tests of format 4](review-of-the-tests-of-format-4.md)
 - [Running Veros unmodified](veros.md)
 - [Silent differences between a sandbox and `mpiexec`](silent-differences.md)
 - [Slow nodes](slow-nodes.md)
+- [Socket holders](socket-holders.md)
 - [Stalls and failures while healthy nodes exist](stalls.md)
 - [Starting a program from a conda environment](installed-code.md)
 - [State encoding and exact restore](state-encoding.md)
