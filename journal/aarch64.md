@@ -55,9 +55,9 @@ An emulator on x86-64 hides a missing barrier, so this is by reading.
 | Cells of the page index | Relied on an address dependency, which LLVM does not promise to keep. They now acquire. |
 | Code that a restore or the supervisor writes | It is always mapped writable first, and `mprotect` then makes the kernel clean the caches. |
 
-The engine's disassembly has no fused multiply-add, since numba sets no `contract` flag. So its complex products are rounded as on x86-64, and those of
-MPICH's wheel for AArch64 have other bits. NumPy's `maximum` and `minimum` there also differ from the engine's on the test's set of zeros, infinities and NaNs.
-The two tests in `tests/data_plane/test_results.py` that compare these fail on AArch64. A job's results do not depend on its faults or its layout all the same.
+numba sets no `contract` flag, so the engine's complex products were first rounded as on x86-64, unlike those of MPICH's wheel for AArch64. They are [now fused explicitly](bugs/bug-kb-12-reduction-bits.md).
+NumPy's `maximum` and `minimum` there differ from the engine's on the test's set of zeros, infinities and NaNs.
+The test in `tests/data_plane/test_results.py` that compares these fails on AArch64. A job's results do not depend on its faults or its layout all the same.
 
 ## What failed
 

@@ -11,5 +11,15 @@
   | 7 | 2222222 | 2222112 |
 
   The choice is the compiler's, for each unrolled part of the loop. The linked library is never loaded, and need not be installed, so nothing tells which build applies.
-- **KB-13 stays open.** The AArch64 wheel rounds one product of each part, and fuses the other with `fnmsub` or `fmadd`, as its disassembly shows. Whether it fuses, and which of the two, is likewise the compiler's choice for one build. No second build was available to compare. tideover's unfused products have the same bits on both architectures, and fusing them would change the results of stored jobs.
-- **Test:** `tests/mpi/test_library_behavior.py`, `test_sum_of_two_nans`, which is expected to fail for MPICH 4.3. KB-13 shows only in the AArch64 guest, in `tests/data_plane/test_results.py`.
+- **KB-13 is fixed for MPICH 5.0, and for the C types of every build that was tried.** MPICH computes (a + bi)(c + di) as `fma(a, c, -bd)` and `fma(a, d, bc)`, and repeats it without fusion if a part is NaN. The engine now does the same on AArch64.
+  A job of `bba3f8ca` lacks `has_fused_products`, and keeps its unfused products and so its bits. x86-64 is unchanged.
+  The kernel was compiled for AArch64, and compared with `MPI_Reduce_local` under QEMU 10.2's user mode. The table counts the differing products of doubles, before and after the fix, among 10,000 random ones and 20,736 of special values. Floats behave alike. NaN payloads were not compared, and no whole job has run on AArch64 since.
+
+  | Build | Datatype | Random | Special |
+  |---|---|---|---|
+  | 5.0 and 4.3 wheels, Debian's 4.0.2 | `C_DOUBLE_COMPLEX` | 4,590 to 0 | 660 to 0 |
+  | 5.0 wheel | `DOUBLE_COMPLEX` | 4,658 to 0 | 660 to 0 |
+  | 4.3 wheel, Debian's 4.0.2 | `DOUBLE_COMPLEX` | 4,696 to 3,508 | 3,828 to 3,720 |
+
+- **The rest of KB-13 has no fix,** for the reason of KB-12. For the Fortran and C++ types, MPICH 4 fuses bc instead of ad, and does not recover infinities. It has the same ABI as 5.0.
+- **Tests:** `tests/mpi/test_library_behavior.py`, `test_sum_of_two_nans`, which is expected to fail for MPICH 4.3, and `tests/data_plane/test_complex_products.py`.

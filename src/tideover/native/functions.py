@@ -74,6 +74,15 @@ def is_long_double_equal(left: int, right: int) -> bool:
     raise NotImplementedError
 
 
+def add_float32_product(total: int, left: int, right: int) -> None:
+    """Add `left` times `right` to `total`, on AArch64 with one rounding. All are addresses."""
+    raise NotImplementedError
+
+
+def add_float64_product(total: int, left: int, right: int) -> None:
+    raise NotImplementedError
+
+
 def add_float32_line(result: int, left: int, right: int) -> None:
     """Add 64 bytes of items. The sum of two NaNs is that of `right`."""
     raise NotImplementedError

@@ -262,6 +262,15 @@ def _compare_long_doubles(relation: str, builder: Any, *operands: Any) -> Any:
     return builder.fcmp_ordered(relation, *_load_long_doubles(builder, *operands))
 
 
+def _add_product(number_type: Any, builder: Any, total: Any, *factors: Any) -> None:
+    """x86-64's baseline has no such instruction, so `llvm.fma` would call libm there."""
+    pointers = [builder.inttoptr(item, number_type.as_pointer()) for item in (*factors, total)]
+    symbol = f"llvm.{'fma' if IS_AARCH64 else 'fmuladd'}.{number_type.intrinsic_name}"
+    function = declare_function(builder.module, symbol, *[number_type] * 4)
+    value = builder.call(function, [builder.load(pointer, align=1) for pointer in pointers])
+    builder.store(value, pointers[-1], align=1)
+
+
 def _add_line(vector_type: Any, builder: Any, result: Any, *operands: Any) -> None:
     pointer_type = vector_type.as_pointer()
     left, right = (builder.load(builder.inttoptr(item, pointer_type), align=1) for item in operands)
@@ -333,6 +342,8 @@ define_primitive(functions.subtract_long_doubles, functools.partial(_compute_lon
 define_primitive(functions.multiply_long_doubles, functools.partial(_compute_long_double, "fmul"))
 define_primitive(functions.is_long_double_less, functools.partial(_compare_long_doubles, "<"))
 define_primitive(functions.is_long_double_equal, functools.partial(_compare_long_doubles, "=="))
+define_primitive(functions.add_float32_product, functools.partial(_add_product, ir.FloatType()))
+define_primitive(functions.add_float64_product, functools.partial(_add_product, ir.DoubleType()))
 define_primitive(
     functions.add_float32_line, functools.partial(_add_line, ir.VectorType(ir.FloatType(), 16))
 )

@@ -4,6 +4,8 @@ Every number is passed by its address. `size` is 4, 8 or 16, for `long double`.
 """
 
 from tideover.native.functions import (
+    add_float32_product,
+    add_float64_product,
     add_long_doubles,
     allocate_on_stack,
     clear_bytes,
@@ -80,6 +82,25 @@ def _multiply_plainly(size: int, result: int, factors: int, terms: int) -> None:
 
 
 @native
+def _multiply_fused(size: int, result: int, factors: int) -> bool:
+    """Round only bd and bc before the sums, as MPICH 5.0 does on AArch64. `size` is 4 or 8.
+
+    Return False if a part is NaN, in which case C repeats the product without fusion.
+    """
+    a, b, c, d = factors, factors + size, factors + 2 * size, factors + 3 * size
+    _compute_result(_MULTIPLY, size, result, b, d)
+    UInt8Array(result)[size - 1] ^= 0x80
+    _compute_result(_MULTIPLY, size, result + size, b, c)
+    if size == 4:
+        add_float32_product(result, a, c)
+        add_float32_product(result + size, a, d)
+    else:
+        add_float64_product(result, a, c)
+        add_float64_product(result + size, a, d)
+    return not (_is_nan(size, result) or _is_nan(size, result + size))
+
+
+@native
 def _replace_special_factors(size: int, factors: int, terms: int) -> bool:
     """Return whether a factor or a term is infinite."""
     has_infinity = False
@@ -96,7 +117,9 @@ def _replace_special_factors(size: int, factors: int, terms: int) -> bool:
 
 
 @native
-def multiply_complex(size: int, result: int, left: int, right: int, byte_count: int) -> None:
+def multiply_complex(
+    size: int, result: int, left: int, right: int, byte_count: int, is_fused: bool
+) -> None:
     """`result` may be an operand. It gets the padding of `right`."""
     factors, terms = allocate_on_stack(_FOUR_NUMBERS_SIZE), allocate_on_stack(_FOUR_NUMBERS_SIZE)
     product = allocate_on_stack(_FOUR_NUMBERS_SIZE)
@@ -107,7 +130,8 @@ def multiply_complex(size: int, result: int, left: int, right: int, byte_count: 
         copy_bytes(product, right + offset, 2 * size)
         copy_bytes(factors, right + offset, 2 * size)
         copy_bytes(factors + 2 * size, left + offset, 2 * size)
-        _multiply_plainly(size, product, factors, terms)
+        if not (is_fused and _multiply_fused(size, product, factors)):
+            _multiply_plainly(size, product, factors, terms)
         is_undefined = _is_nan(size, product) and _is_nan(size, product + size)
         if is_undefined and _replace_special_factors(size, factors, terms):
             _multiply_plainly(size, product, factors, terms)

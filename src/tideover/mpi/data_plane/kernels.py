@@ -8,6 +8,7 @@ from typing import Any
 
 from tideover.mpi.data_plane.complex_products import multiply_complex
 from tideover.mpi.data_plane.constants import Element
+from tideover.mpi.data_plane.state import Plane
 from tideover.native.functions import (
     add_long_doubles,
     allocate_on_stack,
@@ -202,7 +203,7 @@ def _combine_long_double_int(operation: int, result: int, left: int, right: int,
 
 @native
 def combine_elements(
-    element: int, operation: int, result: int, left: int, right: int, size: int
+    plane: Plane, element: int, operation: int, result: int, left: int, right: int, size: int
 ) -> None:
     """Combine `size` bytes with an operation that is defined for `element`."""
     if element == FLOAT64 or (element == COMPLEX128 and operation == SUM):
@@ -212,11 +213,11 @@ def combine_elements(
     elif element == LONG_DOUBLE or (element == LONG_DOUBLE_COMPLEX and operation == SUM):
         _combine_long_doubles(operation, result, left, right, size)
     elif element == COMPLEX64:
-        multiply_complex(4, result, left, right, size)
+        multiply_complex(4, result, left, right, size, plane.has_fused_products)
     elif element == COMPLEX128:
-        multiply_complex(8, result, left, right, size)
+        multiply_complex(8, result, left, right, size, plane.has_fused_products)
     elif element == LONG_DOUBLE_COMPLEX:
-        multiply_complex(_LONG_DOUBLE_SIZE, result, left, right, size)
+        multiply_complex(_LONG_DOUBLE_SIZE, result, left, right, size, False)
     elif element >= SHORT_INT:
         _combine_pairs(element, operation, result, left, right, size)
     elif element == INT8:

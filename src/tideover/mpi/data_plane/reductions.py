@@ -279,6 +279,7 @@ def combine_blocks(plane: Plane) -> None:
         if request.reduction.code:
             element, right = request.datatype.element, get_operand(collective, 2)
             combine_elements(
+                plane,
                 element,
                 request.reduction.code,
                 result.address,
@@ -358,6 +359,8 @@ def reduce_locally(plane: Plane, call: Call) -> bool:
     left = stage_buffer(request, arguments[0], count, datatype, READS)
     right = stage_buffer(request, arguments[1], count, datatype, READS | WRITES)
     copy_stagings(request, READS)
-    combine_elements(datatype.element, reduction.code, right, left, right, count * datatype.size)
+    combine_elements(
+        plane, datatype.element, reduction.code, right, left, right, count * datatype.size
+    )
     finish_request(plane, request, Status(0))
     return False

@@ -346,6 +346,7 @@ class Plane(Structure):
     error_communicator: int
     rank_count: int
     uses_tree_order: bool
+    has_fused_products: bool
     is_oversubscribed: bool
     is_blocked: bool
     has_sleeper: bool

@@ -126,7 +126,7 @@ def _access_memory(plane: Plane, window: Window, message: Message) -> None:
     elif operation != states.NO_OPERATION:
         packed = allocate(size)
         copy_items(datatype, address, packed, size, True)
-        combine_elements(message.element, operation, packed, data, packed, size)
+        combine_elements(plane, message.element, operation, packed, data, packed, size)
         copy_items(datatype, address, packed, size, False)
         free(packed)
 

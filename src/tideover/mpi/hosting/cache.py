@@ -57,6 +57,7 @@ class Cache:
 
     def __init__(self, plane: Plane, control_plane: ControlPlane, settings: MpiSettings) -> None:
         self._plane, self._control_plane, self._settings = plane, control_plane, settings
+        plane.has_fused_products = control_plane.has_fused_products()
         self.communicators: dict[Communicator, HostedCommunicator] = {}
         self.datatypes: dict[Datatype, DatatypeDescriptor] = {}
         self.windows: dict[int, Window] = {}

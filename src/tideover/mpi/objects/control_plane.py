@@ -155,6 +155,9 @@ class RankControlPlane:
     def allows_all_threads(self) -> bool:
         return self._tables.allows_all_threads
 
+    def has_fused_products(self) -> bool:
+        return self._tables.has_fused_products
+
     def describe_operation(self, handle: int) -> OperationDescriptor | None:
         operation = self._tables.operations.get(handle)
         if operation is None or not operation.function:

@@ -12,6 +12,7 @@ from tideover.errors import CorruptDataError
 from tideover.mpi.interface.abi import HANDLES
 from tideover.mpi.objects.saved_type_maps import SavedMap, flatten_maps, link_maps
 from tideover.mpi.objects.type_maps import TypeMap, get_predefined_maps
+from tideover.support.architecture import IS_AARCH64
 
 FORMAT_VERSION = 1
 # The first handle of each kind, as in MPICH. All are negative. See `allocate_handle`.
@@ -234,6 +235,8 @@ class Tables(Struct, omit_defaults=True):
         agree, so it stays False in the images of an earlier release, in which some ranks may be
         past such a call and others before it.
     has_file_engine: The engine runs the transfers of files. It is False in those images too.
+    has_fused_products: Complex products use fused multiply-add, as MPICH's do on AArch64. It is
+        False in those images too, whose results must keep their bits.
     type_maps: Only in the saved form, in which the objects have placeholders. Each map is stored
         once, so maps are identical after a restore if they were before it. `type_map_indices` has
         the index for each item of `_list_type_maps`. Earlier releases stored the maps in place.
@@ -264,6 +267,7 @@ class Tables(Struct, omit_defaults=True):
     pool: dict[int, PoolEntry] = {}
     has_barriers: bool = False
     has_file_engine: bool = False
+    has_fused_products: bool = False
     type_maps: list[SavedMap] = []
     type_map_indices: list[int] = []
 
@@ -296,6 +300,7 @@ def _list_ranks(rank_count: int) -> tuple[int, ...]:
 
 def create_tables(rank: int, rank_count: int) -> Tables:
     tables = Tables(FORMAT_VERSION, has_barriers=True, has_file_engine=True)
+    tables.has_fused_products = IS_AARCH64
     for name, context, members in (
         ("COMM_WORLD", 2, _list_ranks(rank_count)),
         ("COMM_SELF", 4, (rank,)),
