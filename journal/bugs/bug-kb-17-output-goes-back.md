@@ -11,4 +11,4 @@ The log decides, so a new publisher does the same. Publishing only store-level c
 
 **Cost.** Bytes that the repeat writes differently, such as times, are those of the revoked commit for that long.
 
-**What remains.** Nothing measures the progress within a step, so a program without collectives can still go back, if the repeat takes its checkpoints at shorter intervals than the first try.
+**What remains.** Nothing measures the progress within a step, so a program without collectives can still go back, if the repeat takes its checkpoints at shorter intervals than the first try. The same test has an expected failure for that.

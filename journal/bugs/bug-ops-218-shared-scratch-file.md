@@ -8,4 +8,4 @@
 - **Cost.** In an upgraded Python job, each open in the shared tree reads a `status` file, and each output path takes up to two calls for each writer, and rows that stay until the end. An open with `O_RDWR` counts as a read, so ranks that all write one file through Fortran or HDF5 are stopped too. Other jobs have none of this.
 - **Test.** `test_scratch_file_of_one_name_on_two_ranks_stops_the_job`, `test_writers_of_a_scratch_file_are_known_after_a_resume`, `test_files_that_all_ranks_create_or_write_alike_are_accepted`.
 
-**Limit:** an `O_EXCL` open of another rank's file fails in the kernel after a lookup, so the server does not see it. An audit hook still reports Python's, but native code's is not counted.
+**Limit:** an `O_EXCL` open of another rank's file fails in the kernel after a lookup, so the server does not see it. An audit hook still reports Python's, but native code's is not counted. `test_native_exclusive_open_of_one_name_on_two_ranks_is_exact_or_stopped` is expected to fail.

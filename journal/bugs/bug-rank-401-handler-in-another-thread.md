@@ -10,3 +10,4 @@ Found by an independent tester (a language model), as a regression of the [secon
 - `sigqueue`: Its `siginfo_t` equals that of `pthread_sigqueue`. So the tracer now sees both calls, and passes on the signals of each number that a process has never had for one thread. That costs `pthread_sigqueue` a stop.
 - Remains: A number that both calls use. `SIGIO` does not show its descriptor, whose owner may be one thread. For POSIX timers Linux itself prefers the running thread, so no program can rely on another.
   If the preferred thread blocks the signal in the microseconds between the check and the queueing, it gets the signal when it unblocks it.
+- Expected failure: `test_input_signal_is_handled_by_the_main_thread`

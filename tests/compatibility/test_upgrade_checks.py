@@ -140,6 +140,18 @@ def test_scratch_file_of_one_name_on_two_ranks_stops_the_job(released, release, 
     assert CommitLog(released.job.store).read_job().upgrade
 
 
+@pytest.mark.xfail(strict=True, reason="OPS-218: the kernel fails the open without a request")
+def test_native_exclusive_open_of_one_name_on_two_ranks_is_exact_or_stopped(released):
+    """The barriers let rank 1 open the name after rank 0."""
+    write = """for rank in range(2):
+        flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
+        if rank == comm.rank and (fd := libc.open(bytes(path), flags, 0o600)) >= 0:
+            os.write(fd, b"%d" % rank), os.close(fd)
+        comm.Barrier()"""
+    released.select_script("c9594b4c", setup=SCRATCH_SETUP, step=SCRATCH_STEP.format(write=write))
+    assert_exact_or_stopped(released)
+
+
 def test_writers_of_a_scratch_file_are_known_after_a_resume(released):
     """Rank 0 writes before the gate of step 290, and rank 1 after it."""
     step = """

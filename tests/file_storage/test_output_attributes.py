@@ -212,8 +212,21 @@ async def test_link_to_a_large_input_is_published(job, root):
     assert (root / "output" / "link").exists()
 
 
-@pytest.mark.parametrize("steps", [(10, 30, 15, 20, 31), (0, 0, 0, 0, 0)], ids=["steps", "cuts"])
-async def test_published_file_never_goes_back(job, steps):
+@pytest.mark.parametrize(
+    ("steps", "revoked_cut_number"),
+    [
+        pytest.param((10, 30, 15, 20, 31), 3, id="steps"),
+        pytest.param((0, 0, 0, 0, 0), 3, id="cuts"),
+        pytest.param(
+            *((0, 0, 0, 0, 0), 2),
+            id="more frequent cuts",
+            marks=pytest.mark.xfail(
+                strict=True, reason="KB-17: no progress within a step is known"
+            ),
+        ),
+    ],
+)
+async def test_published_file_never_goes_back(job, steps, revoked_cut_number):
     """KB-17. Without steps, the number of cuts tells when the job has passed the revoked commit."""
 
     async def commit_files(index, cut_number):
@@ -237,7 +250,7 @@ async def test_published_file_never_goes_back(job, steps):
     bundles = await commit_files(0, 1)
     await group.append(series, b"234")
     await group.contents.write(progress, 0, b"4")
-    await commit_files(1, 3)
+    await commit_files(1, revoked_cut_number)
     job.log.append(job.log.read_tail().with_revocation())
     group = await job.restore(bundles)
     await group.create_file("new", b"")

@@ -132,6 +132,24 @@ def test_claim_of_a_lost_node_expires_and_the_message_stays_text(create_notifier
     assert not Path("injected").exists()
 
 
+@pytest.mark.xfail(strict=True, reason="KB-30: the command and its record are not atomic")
+@pytest.mark.parametrize("failing_method", ["put", "create"], ids=["twice", "never"])
+def test_outcome_is_notified_once_if_a_node_loses_the_store(
+    create_notifier, monkeypatch, failing_method
+):
+    """Either the first node cannot record that it has run the command, or none can claim it."""
+
+    def raise_store_error(*_):
+        raise StoreError("unreachable")
+
+    monkeypatch.setattr(notifications, "CLAIM_TIMEOUT_SECONDS", 0)
+    store = open_store("store", "job", create=True)
+    monkeypatch.setattr(store, failing_method, raise_store_error)
+    for _ in range(2):
+        create_notifier(store).notify_outcome(Outcome("failed", "cause"))
+    assert list_kinds() == ["failed"]
+
+
 @pytest.mark.parametrize("has_declared_steps", [False, True])
 def test_status_allows_for_a_program_without_collectives_of_all_ranks(has_declared_steps):
     status = JobStatus(

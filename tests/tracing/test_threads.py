@@ -1,10 +1,11 @@
 """A signal that one thread dequeues ends no call of another, and only threads pay for that."""
 
 import subprocess
+from pathlib import Path
 
 import pytest
 
-from tests.namespaces.harness import PROGRAM_DIRECTORY, read_status, wait_until
+from tests.namespaces.harness import PROGRAM_DIRECTORY, read_status, stop_process, wait_until
 from tideover.tracing.interruptible_calls import MAX_WATCHED_COUNT
 
 RUN_THREAD = "(thread := threading.Thread(target=int)).start(), thread.join()"
@@ -38,6 +39,46 @@ def test_ignored_signal_ends_no_call_early(driver, source, is_restored):
 def test_handler_runs_in_the_thread_that_linux_chooses(driver, waiting_thread, is_restored):
     """RANK-401."""
     assert count_wrong_rounds(driver, "signal_targets.c", waiting_thread, is_restored) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="RANK-401: a SIGIO does not show whether a thread owns it")
+def test_input_signal_is_handled_by_the_main_thread(driver):
+    """The signal arrives while the suspended tracer holds the main thread in a stop."""
+    compile_program(driver, "input_signal.c")
+    driver.start("./program")
+    descriptor, (process,), tracer = (
+        driver.read_value(),
+        driver.list_ranks(),
+        driver.get_supervisor(),
+    )
+    (sibling_tid,) = {thread.id for thread in process.threads()} - {process.pid}
+    stop_process(tracer)
+    try:
+        driver.write_line()
+        wait_until(lambda: read_status(process.pid)["State"][0] == "t")
+        Path(f"/proc/{process.pid}/fd/{descriptor}").write_bytes(b"1")
+        wait_until(lambda: read_status(sibling_tid)["State"][0] == "t")
+    finally:
+        tracer.resume()
+    assert driver.read_value() == 1
+
+
+@pytest.mark.xfail(strict=True, reason="RANK-108: only a process's own `connect` is observed")
+def test_socket_that_a_child_has_connected_is_watched(driver):
+    """Without the two stops of a call, an ignored signal can end it early."""
+    driver.start_expressions(f"""
+        {RUN_THREAD}
+        listener, sender = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX)
+        listener.bind("socket"), listener.listen()
+        if not (pid := os.fork()):
+            os._exit(sender.connect_ex("socket"))
+        os.waitpid(pid, 0)
+        first_count = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+        for _ in range(100):
+            os.write(sender.fileno(), b"")
+        stop_count = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw - first_count
+    """)
+    assert driver.evaluate("stop_count") >= 200
 
 
 def test_exit_of_a_child_leaves_no_sleep_that_delays_a_capture(driver):
