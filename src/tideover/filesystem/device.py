@@ -70,11 +70,6 @@ def _read_size_in_root(proc_descriptor: int, name: bytes) -> int:
     return read_cached_size(b"/proc/thread-self/fd/%d/1/root/%s" % (proc_descriptor, name))
 
 
-def _check_path_in_root(proc_descriptor: int, path: bytes) -> int:
-    _read_size_in_root(proc_descriptor, path)
-    return 1
-
-
 class FuseDevice:
     """`handlers` answer the requests. The kernel treats ENOSYS for `fsync` as a success.
 
@@ -194,14 +189,6 @@ class FuseDevice:
     @functools.cached_property
     def _lookup_threads(self) -> InvalidationThreads:
         return InvalidationThreads(self._descriptors[2], 3, _read_size_in_root)
-
-    @functools.cached_property
-    def _directory_threads(self) -> InvalidationThreads:
-        return InvalidationThreads(self._descriptors[2], 1, _check_path_in_root)
-
-    async def look_up_directory(self, path: bytes) -> bool:
-        """Make the kernel resolve `path`. Return whether that has succeeded."""
-        return bool(await self._directory_threads.send_notification(path))
 
     async def apply_entry(
         self, root: int, pack_entry: Callable[[], Coroutine[Any, Any, bytes]]

@@ -12,7 +12,6 @@ from tideover.filesystem.concurrency import TaskSet
 from tideover.filesystem.context import ContentStore, HostView, ServerContext
 from tideover.filesystem.device import FuseDescriptors, FuseDevice
 from tideover.filesystem.directories import Directories
-from tideover.filesystem.directory_moves import DirectoryMoves
 from tideover.filesystem.extended_attributes import ExtendedAttributeRequests
 from tideover.filesystem.file_data import FileData
 from tideover.filesystem.file_requests import FileRequests
@@ -109,9 +108,7 @@ class FileSystem:
         self._inodes, self._directories = inodes, directories
         self._listings = Listings(context, inodes, directories)
         races = RenameRaces(context, inodes, namespace)
-        names = NameRequests(
-            context, namespace, data, caches, races, DirectoryMoves(context, inodes)
-        )
+        names = NameRequests(context, namespace, data, caches, races)
         FileRequests(context, names, namespace, data, caches, locks, self._listings, races)
         ExtendedAttributeRequests(context, inodes)
         if settings.checks_output_writers:

@@ -15,7 +15,6 @@ from tideover.filesystem import kernel_protocol as fuse
 from tideover.filesystem.concurrency import BatchedReads
 from tideover.filesystem.context import ServerContext
 from tideover.filesystem.device import Request
-from tideover.filesystem.directory_moves import DirectoryMoves
 from tideover.filesystem.file_data import NOW, AttributeChange, FileData
 from tideover.filesystem.kernel_inodes import KernelInodes
 from tideover.filesystem.kernel_protocol import Opcode
@@ -60,9 +59,7 @@ class NameRequests:
         data: FileData,
         caches: PageCaches,
         races: RenameRaces,
-        moves: DirectoryMoves,
     ) -> None:
-        self._moves = moves
         self._context, self._namespace, self._data = context, namespace, data
         self._kernel, self._caches, self._races = context.kernel, caches, races
         self._unlinked_sockets: set[Name] = set()  # Those that a restore is binding again.
@@ -306,13 +303,8 @@ class NameRequests:
         old_name, new_name = _split_names(request.body, names_offset)[:2]
         old, new = (request.inode, old_name), (new_parent, new_name)
         self._races.take_race(request.pid)  # The kernel has left the decision to the server.
-        self._moves.rename_count += 1
-        try:
-            await self._namespace.rename(old, new, flags)
-            if moved := self._kernel.find_name(old):
-                await self._moves.announce_move(moved, old[0], new_parent)
-        finally:
-            self._moves.rename_count -= 1
+        await self._namespace.rename(old, new, flags)
+        moved = self._kernel.find_name(old)
         returned = self._kernel.find_name(new) if flags & fuse.RENAME_EXCHANGE else None
         self._kernel.node_ids.move_directory(returned or 0, new_parent_id, request.node_id)
         self._kernel.node_ids.move_directory(moved or 0, request.node_id, new_parent_id)

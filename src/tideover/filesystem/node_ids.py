@@ -38,10 +38,6 @@ class NodeIds:
         if old_parent_id in (ids := self._ids_by_parent.get(inode, {})):
             ids[new_parent_id] = ids.pop(old_parent_id)
 
-    def reuse_directory_id(self, inode: int, parent_id: int) -> None:
-        """Let the next lookup below `parent_id` return the directory's first id."""
-        self._ids_by_parent[inode] = {parent_id: inode}
-
     def forget_inode(self, inode: int) -> None:
         self._ids_by_parent.pop(inode, None)
         for alias in self._aliases.pop(inode, ()):
