@@ -9,7 +9,7 @@ No request shows the system call that it belongs to. The tracer sees the call, s
 
 ## Options
 
-Only the chosen ones were built. The others were reasoned about.
+Of this table, only the chosen ones were built. The others were reasoned about.
 
 | Call | Chosen | Rejected |
 |---|---|---|
@@ -59,7 +59,7 @@ The stops for the first two were tried: the filter reported every `writev` and e
 A filter for only the number of an appending descriptor would still slow down each C++ stream that appends, and each later file that gets that number. The server does see both cases when they occur,
 so it could delay its reply until the tracer has taken over the call. That needs a channel from the server to the tracer, and for the offset it adds a stop to most appends to a shared log. It is not built.
 
-For `..`, four designs without a stop were reasoned through, and none was built:
+For `..`, four designs without a stop were reasoned through, and the first was built:
 
 | Design | Obstacle |
 |---|---|
@@ -67,5 +67,16 @@ For `..`, four designs without a stop were reasoned through, and none was built:
 | The old parent's node id comes to mean the new parent. | A process whose working directory is the old parent, or a sibling, would go wrong instead. |
 | The job stops if another node has a working directory or a descriptor below the moved directory. | An ordinary program may move its run directory at the end, and never use `..`. |
 | The tracer reopens those working directories and descriptors before the rename returns. | This would be exact, and only such a rename would pay. But it must stop threads that may wait for the renamed entries, needs the channel above, and must keep shared offsets and locks. |
+
+The first design is the commit "Try to make other kernels follow a moved directory", which the next one reverts. Before a rename returns, each group that knows the directory looks up its new path in its own mount, and answers with the old node id.
+Its tests move one directory, and then let two nodes each move the other's open directory at once, 200 times:
+
+| A group that is in a rename itself | One move | Concurrent moves |
+|---|---|---|
+| Confirms only once its kernel has followed | Not run; the same path as below | A deadlock |
+| Confirms at once, and follows after its own rename | The new parent | The old parent in 106 of 400 checks |
+
+So the second form makes the bug depend on timing, and it also has to skip the wait during a takeover, when the gate holds back its lookups. Its deferred lookups can outlast a freeze, which no snapshot expects.
+An exact form would have to wait after the reply, with the renaming thread held at the call's exit, and also hold back every node that can already see the new name. That is not built.
 
 `tests/filesystem/test_atomic_calls.py` has an expected failure for each.
