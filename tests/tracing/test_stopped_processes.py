@@ -67,7 +67,10 @@ def test_continued_child_keeps_its_wait_status_and_gets_no_signal(driver, is_rep
     # Unlike `kill`, this cannot run the handler in the second thread.
     driver.evaluate("__import__('ctypes').CDLL(None).tgkill(child.pid, child.pid, signal.SIGCONT)")
     driver.evaluate("bool(signal.sigwait([signal.SIGCHLD]))")
-    assert driver.evaluate("child.stdout.readline()") == "continued\n"
+    # If the stop came just before the child's read, Python runs the handler only after that read.
+    driver.evaluate("child.stdin.write('first\\n'), child.stdin.flush()")
+    lines = driver.evaluate("sorted(child.stdout.readline() for _ in range(2))")
+    assert lines == ["continued\n", "first\n"]
     wait_expression = "os.waitpid(child.pid, os.WCONTINUED | os.WUNTRACED | os.WNOHANG)[1]"
     if is_reported:
         assert os.WIFCONTINUED(driver.evaluate(wait_expression))
