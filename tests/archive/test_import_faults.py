@@ -2,7 +2,7 @@
 
 import itertools
 import time
-from contextlib import closing, suppress
+from contextlib import closing
 
 import pytest
 
@@ -14,6 +14,7 @@ from tideover.cli.cluster_settings import create_cluster_settings
 from tideover.cli.options import JobOptions
 from tideover.launcher.preparation import prepare_job
 from tideover.store.commit_log import CommitLog
+from tideover.store.directory import DirectoryStore
 
 pytestmark = pytest.mark.usefixtures("kernel_support")
 LAYOUT = ("--nodes", 1, "--spares", 0)
@@ -49,16 +50,13 @@ def test_corrupt_chunk_of_the_source_is_never_imported(job, has_other_copy):
         gate.pass_gate()
     """
     job.write_program(step=step, step_count=5)
+    job.store_path.mkdir()
     launcher = job.start_model(*LAYOUT, "--job", "source")
 
-    def get_size(path):
-        with suppress(FileNotFoundError):  # The job deletes earlier tables.
-            return path.stat().st_size
-        return 0
-
     def list_chunks():
-        paths = job.store_path.glob("source/chunks/**/*")
-        return [path for path in paths if get_size(path) >= 1 << 19]
+        """Unlike `glob`, this tolerates the directories that the job deletes meanwhile."""
+        sizes = DirectoryStore(job.store_path).list_sizes("source/chunks")
+        return [job.store_path / key for key, size in sizes.items() if size >= 1 << 19]
 
     job.wait_until(lambda: len(list_chunks()) >= 3, "the file's upload")
     job.gates.release()

@@ -103,7 +103,8 @@ def test_variables_need_the_token_and_an_unread_credential_stays_out_of_the_stor
     released.resume(SETTING=None)
     released.advance_to_gate(0)
     released.commit()
-    stored_bytes = b"".join(read_files(job.store_path).values())
+    # The job deletes objects meanwhile, which `read_files` does not tolerate.
+    stored_bytes = b"".join(job.store.get(key) or b"" for key in job.store.list_keys(""))
     assert b"a-public-value" in stored_bytes
     assert b"a-unique-secret-value" not in stored_bytes
     released.finish_and_compare()
