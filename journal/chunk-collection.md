@@ -49,7 +49,7 @@ At each fault `chunks/` had 17 to 33 MB (measured once).
 
 ## Wrong guesses
 
-- "A server behind the horizon is stale" is false during the load after a revocation. That would have turned real damage into three crashes. A server that has not run yet is stale only if its commit is retired.
+- "A server behind the horizon is stale" is false during the load after a revocation. That would have turned real damage into three crashes. A server that has not run yet is stale only if its commit is retired and precedes the horizon.
 - The first collector took a job without the sandbox's identity for one of format 2, whose checkpoints have no such chunks. A unit test's job is one, and lost the chunks of its store commits. It now also requires an upgrade.
 
 ## Costs and limits

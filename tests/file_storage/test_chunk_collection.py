@@ -133,6 +133,33 @@ async def test_stale_server_takes_no_deleted_chunk_for_damage(job):
     assert not [item for item in job.events if isinstance(item, events.CommitsUnusable)]
 
 
+async def test_load_of_a_retired_commit_is_no_failure_of_the_node(job):
+    """FILE-801."""
+    _, inode = await start_with_file(job)
+    await wait_for_uploads(job)
+    stale_bundles = await job.commit()
+    await rewrite_file(job, inode, VERSIONS[1])
+    group = await job.restore(stale_bundles)
+    read = asyncio.create_task(group.contents.read(inode, 0, 1))
+    await wait_until(lambda: job.failures)
+    read.cancel()
+    assert job.failures.pop().is_cause_removed
+
+
+async def test_load_of_an_uncommitted_checkpoint_still_repairs_a_chunk(job):
+    """FILE-802. A takeover loads a checkpoint that is after the horizon and in no record."""
+    group, inode = await start_with_file(job)
+    await rewrite_file(job, await group.create_file("other", VERSIONS[1]), *VERSIONS[1:4])
+    await wait_for_uploads(job)
+    assert list_stored_versions(job) == [0, 3]
+    group = await job.restore(await job.take_checkpoint())
+    job.store.delete(get_only_chunk_key(job.store, VERSIONS[0]))
+    read = asyncio.create_task(group.contents.read(inode, 0, FILE_BYTES))
+    await wait_until(lambda: read.done() or job.failures)
+    assert not job.failures
+    assert await read == VERSIONS[0]
+
+
 async def test_fallback_behind_the_horizon_still_repairs_a_chunk(job):
     group, inode = await start_with_file(job)
     await wait_for_uploads(job)

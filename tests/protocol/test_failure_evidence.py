@@ -100,3 +100,10 @@ def test_node_is_evicted_at_its_second_crash_in_a_load(is_lost):
     job = start_replacement(2, is_lost)
     assert [fail_load(job, LOAD_CRASH) for _ in range(2)] == ["spare-0"] * 2
     assert list_loaders(job) == ["spare-1"]
+
+
+def test_standby_whose_checkpoint_was_retired_is_not_evicted():
+    """FILE-801. The job has deleted a chunk of the preloaded checkpoint."""
+    job = start_replacement(2, is_lost=False)
+    failure = Failure("crash", "a read has outlasted", is_in_load=True, is_cause_removed=True)
+    assert [fail_load(job, failure) for _ in range(3)] == ["spare-0"] * 3

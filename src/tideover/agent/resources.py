@@ -118,7 +118,7 @@ class NodeResources:
         """Return `event` with its diagnosis. Report a fault of this node that explains it."""
         context, settings, message = self._context, self._context.settings, event.failure.message
         directories = [settings.work_directory]
-        fault, is_cause_removed = None, False
+        fault, is_cause_removed = None, event.failure.is_cause_removed
         with contextlib.suppress(TimeoutError):  # The disk hangs.
             async with asyncio.timeout(context.network.timeout_seconds):
                 kill_count = await run_in_thread(count_oom_kills)

@@ -311,7 +311,8 @@ class FileService:
         if self._unchanged_id:  # After a revocation, the job loads a commit before the horizon.
             tail = await context.call_store(log.read_tail)
             commits = tail.commits if tail else ()
-            return all(item.checkpoint_id != self._unchanged_id for item in commits)
+            is_retired = all(item.checkpoint_id != self._unchanged_id for item in commits)
+            return is_retired and self._chunk_epoch < horizon  # A takeover's may be in no record.
         return self._chunk_epoch < horizon or not (await self.find_chunk(chunk_id)).is_referenced
 
     async def _replace_chunk(self, error: DamagedChunkError) -> bytes | None:
@@ -319,7 +320,9 @@ class FileService:
         if self._end_shadow is not None:
             raise error
         if await self._may_be_collected(error.digest):
-            self.report_crash(f"a read has outlasted the checkpoints with its bytes: {error}")
+            message = f"a read has outlasted the checkpoints with its bytes: {error}"
+            # The next load is that of a later commit, and this node is not at fault.
+            self._fail(Failure("crash", message, is_cause_removed=bool(self._unchanged_id)))
             return None
         if data := await repair_chunk(self._context, error):
             return data

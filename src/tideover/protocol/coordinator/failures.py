@@ -220,7 +220,7 @@ class Failures:
     def _replace_standby(self, group: int, member: Member, failure: Failure) -> None:
         self._takeovers.release_standby(group)
         message = f"a replacement for group {group} has failed: {failure.message}"
-        if self._record_load_failure(group, member, failure):
+        if not failure.is_cause_removed and self._record_load_failure(group, member, failure):
             self._evict_or_give_up(group, member, message)
         else:
             self._environment.report_problem(message)
