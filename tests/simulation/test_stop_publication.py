@@ -40,6 +40,7 @@ def test_stop_waits_for_a_slow_publication():
     """OPS-604"""
     world, groups = run_until_stopped()
     assert groups == set(range(world.scenario.group_count))
+    assert not select_entries(world, history.Problem)
 
 
 @pytest.mark.parametrize(
@@ -51,6 +52,35 @@ def test_notice_or_loss_ends_the_wait_with_a_message(fault):
     world, groups = run_until_stopped(fault)
     assert not groups
     run_until(world, lambda: select_entries(world, history.NodeExited) and world.now > 30)
+    assert OUTDATED_OUTPUT_MESSAGE in {
+        item.message for item in select_entries(world, history.Problem)
+    }
+
+
+@pytest.mark.parametrize("time", [6.1, 6.5, 12])
+@pytest.mark.parametrize("kind", ["kill", "silent_kill", "reclaim"])
+def test_loss_of_the_only_publisher_is_reported(monkeypatch, kind, time):
+    """OPS-701: only the first group's node, which also coordinates, writes to `output/`."""
+    start_operation = Host._start_operation
+
+    def finish_other_groups(host, kind, key, delay, *arguments, **keywords):
+        if kind == "publish" and key[1] > 0:
+            host.call_later(delay, host.deliver, events.PublishDone(key))
+        else:
+            start_operation(host, kind, key, delay, *arguments, **keywords)
+
+    monkeypatch.setattr(Host, "_start_operation", finish_other_groups)
+    world, groups = run_until_stopped(Fault(time, kind, "coordinator", 20))
+    run_until(world, lambda: select_entries(world, history.NodeExited) and world.now > 30)
+    messages = {item.message for item in select_entries(world, history.Problem)}
+    assert 0 in groups or OUTDATED_OUTPUT_MESSAGE in messages  # A new owner may publish.
+
+
+@pytest.mark.parametrize("selector", ["node-1", "all"])
+def test_message_precedes_the_record_of_the_stop(selector):
+    """OPS-701: the launcher does not wait until a publishing node has exited."""
+    world, groups = run_until_stopped(Fault(12, "reclaim", selector, 20))
+    assert not groups
     assert OUTDATED_OUTPUT_MESSAGE in {
         item.message for item in select_entries(world, history.Problem)
     }

@@ -523,6 +523,7 @@ class Coordinator:
             message = "the store's copy of the final state is corrupt; a resume computes it again"
             self._termination.end_job(Outcome("failed", message))
         else:
+            self._finish.report_unconfirmed_publication()
             record = log.tail.with_outcome(outcome)
             log.append(replace(record, has_unsaved_steps=self._save_requests.has_unsaved_steps()))
 

@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 from tideover.protocol import history
+from tideover.protocol.cache import OUTDATED_OUTPUT_MESSAGE
 from tideover.protocol.coordinator.checkpoint import Checkpoints
 from tideover.protocol.coordinator.environment import Environment
 from tideover.protocol.coordinator.inventory import Inventory
@@ -103,8 +104,8 @@ class Finish:
 
     def is_stop_publishing(self) -> bool:
         """Return whether a stop waits for its files in `output/`. A node's fault ends that."""
-        newest, environment = self._log.tail.newest_commit, self._environment
-        if newest is None or newest.is_final or self._termination.outcome != Outcome("stopped"):
+        newest, environment = self._find_stop_commit(), self._environment
+        if newest is None:
             return False
         owners = list(map(self._map.get_owner, environment.groups))
         own_member = self._members.by_node.get(environment.leader.node_id)
@@ -116,6 +117,17 @@ class Finish:
             item and item.state.published_commit_id != newest.checkpoint_id for item in owners
         )
 
+    def report_unconfirmed_publication(self) -> None:
+        """Call before a stop's record. After a rollback, an owner may have nothing to publish."""
+        if (newest := self._find_stop_commit()) is None:
+            return
+        is_confirmed = self._map.header.state == "running" and all(
+            owner and owner.state.published_commit_id == newest.checkpoint_id
+            for owner in map(self._map.get_owner, self._environment.groups)
+        )
+        if not is_confirmed:
+            self._environment.output.append(history.Problem(message=OUTDATED_OUTPUT_MESSAGE))
+
     def order_publication(self, commit: Commit) -> None:
         """Publish the output commit, and finish the job when all of it is published."""
         published = self._published_groups[commit.checkpoint_id]
@@ -125,6 +137,12 @@ class Finish:
         if len(published) == len(commit.digests) and self._termination.outcome is None:
             self._termination.end_job(Outcome("finished"))
             self._environment.output.append(history.OutputCompleted(self._describe_final_state()))
+
+    def _find_stop_commit(self) -> Commit | None:
+        """Return the commit whose files a stop publishes."""
+        newest = self._log.tail.newest_commit
+        is_stopped = self._termination.outcome == Outcome("stopped")
+        return newest if is_stopped and newest and not newest.is_final else None
 
     def _have_all_exited(self) -> bool:
         generation = self._map.header.generation
