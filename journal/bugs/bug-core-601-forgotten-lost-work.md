@@ -13,7 +13,7 @@
   An elected coordinator that cannot continue the ranks adds it, and neither answers a request nor overwrites the status before it has read it.
 - Without a surviving host, the interrupted step is only a lower bound. The ranks then run beyond it for twice the time that nobody has observed.
 
-**What remains.** If all nodes are lost during a store outage, nothing has recorded their work since the outage began.
+**What remains.** If all nodes are lost during a store outage, nothing has recorded their work since the outage began (CORE-901).
 
 **Tests.** `test_confirmed_checkpoint_has_the_work_of_hosts_that_are_all_lost` in `tests/simulation/test_save_requests.py`, and `test_time_at_risk_of_the_lost_host_counts` in `tests/protocol/test_lost_work.py`.
 

@@ -12,8 +12,8 @@ While that memory is much larger than the bundle and there is no spare, the chec
 
 **Failed attempt.** The larger estimate alone. A small bundle measures no rate, so the estimate assumed 125 MB/s for a link of 25 MB/s.
 
-**What remains.** On a link below that rate, growth in the last part of a notice can still repeat the steps since the last of those checkpoints.
+**What remains.** On a link below that rate, growth in the last part of a notice can still repeat the steps since the last of those checkpoints (CORE-902).
 
 **Tests.** `tests/protocol/test_growth_in_notices.py`, and `test_all_resident_memory_counts_after_a_capture_in_the_departure` in `tests/agent/test_growth.py`.
 
-**Cost.** Without a spare, ranks with much constant memory hold earlier, and take up to eight more small checkpoints. A shared page counts once for each rank that has used it.
+**Cost.** Without a spare, ranks with much constant memory hold earlier, and take up to eight more small checkpoints.

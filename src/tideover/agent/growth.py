@@ -1,11 +1,14 @@
 """Extrapolates a departing node's transfer time to the memory that its ranks use now."""
 
+import contextlib
 import math
+import re
 
 from msgspec.structs import replace
 
 from tideover.agent.process_usage import read_descendants
 from tideover.protocol.messages import Measurements
+from tideover.support import procfs
 from tideover.support.tasks import run_in_thread
 
 # The safety margin covers a growth of less than this share, or of less than this transfer time.
@@ -17,6 +20,8 @@ MIN_FILLED_SHARE = 0.25
 MIN_MEASURED_BYTES = 32 << 20
 PRIOR_BYTES_PER_SECOND = 125e6
 SAMPLE_SECONDS = 1.0
+# Finding the duplicates walks the page tables, so it follows only a change of this size.
+MIN_RECOUNT_BYTES = 64 << 20
 
 
 def read_rank_bytes() -> int:
@@ -27,6 +32,22 @@ def read_rank_bytes() -> int:
 def read_shared_bytes() -> int:
     """Return the ranks' resident shared memory. A page counts for each rank that has used it."""
     return sum(item.shared_bytes for item in read_descendants().values() if item.role == "rank")
+
+
+def read_duplicate_bytes() -> int:
+    """Return a lower bound of the bytes that `read_shared_bytes` counts for a second rank.
+
+    The kernel divides a page among all processes that map it, so the runtime's shares count too.
+    """
+    byte_count = 0
+    for pid, item in read_descendants().items():
+        divided_bytes = item.shared_bytes
+        with contextlib.suppress(OSError):  # It has ended, or is not dumpable.
+            text = procfs.read_file(f"/proc/{pid}/smaps_rollup") if divided_bytes else b""
+            if match := re.search(rb"Pss_Shmem: +(\d+) kB", text):
+                divided_bytes = int(match[1]) << 10
+        byte_count += (item.shared_bytes if item.role == "rank" else 0) - divided_bytes
+    return max(0, byte_count)
 
 
 class GrowthMeter:
@@ -42,11 +63,15 @@ class GrowthMeter:
         self._loaded_bytes = 0
         self._first_capture_id = ""  # The first after the ranks have last doubled.
         self._departure_ids: set[str] = set()
-        self._shared_bytes = 0
+        self._shared_bytes = self._duplicate_bytes = self._recounted_bytes = 0
 
     async def sample_shared_memory(self) -> None:
         """Call this periodically during a departure."""
-        self._shared_bytes = await run_in_thread(read_shared_bytes)
+        byte_count = await run_in_thread(read_shared_bytes)
+        if abs(byte_count - self._recounted_bytes) >= MIN_RECOUNT_BYTES:
+            self._duplicate_bytes = await run_in_thread(read_duplicate_bytes)
+            self._recounted_bytes = byte_count
+        self._shared_bytes = max(0, byte_count - self._duplicate_bytes)
 
     async def note_capture(
         self, checkpoint_id: str, retained_ids: tuple[str, ...], *, is_departing: bool = False
