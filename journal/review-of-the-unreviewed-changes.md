@@ -19,3 +19,18 @@ By a reviewer (a language model) who wrote none of them. It read each change, an
 | The corpus in place of the end-to-end tests | Checked only for the tests of bugs: [dropped fixes](dropped-fixes.md). |
 
 Not read: the rewrite of the audit in `6136a906`, and its changes in `782a6119`, `3c22dfa4` and `175cbdec`.
+
+## The changes that followed from this review
+
+By a second reviewer (a language model), who wrote none of them. Its runs were on 3 cores of a machine with a load of 80 to 110.
+
+| Change | Verdict |
+|---|---|
+| `409b6cea`: summaries of receipts | Sound, and in the stored format's page. The result equalled a plain merge in 60 random histories with late and removed receipts and damaged summaries. Four concurrent publishers lost no path, and receipts that `bba3f8ca`'s code wrote were summarized. A damaged receipt prevents further summaries, which costs only time. |
+| `793cc2fb`: the audit excuses an unlogged upload | Too wide. Constructed events showed that it hid a memory commit with one copy, if the bundle was later fetched from the store and its upload's events were lost. It now applies only to a commit that names no holder, with a test; nobody else has reviewed that. A store commit before an unlogged upload still counts only as unverified. |
+| `test_capacity.py` | Stricter: the nodes die at their deadlines again. 4 of 4 runs each. A stall of a few seconds still fails them, which only `exclusive` guards against. |
+| `test_job_end.py` | No assertion changed, and the fault cannot miss the flush. But images are larger than the states for which 1 MB/s was chosen: the cases took 106 to 165 s, of pytest's 300 s, and the longer two run all that time with a failure timeout of 3 s. Each passed its one run. |
+| `test_file_waits.py` | Stricter. The takeover must end while the store is suspended, for either rank, and the call runs once. It no longer has a deadline of 8 s, which only the expected failure needed. The lost work directory keeps its assertions. Each passed its one run. |
+| `test_scenarios.py` | Stricter: seed 0 is checked instead of skipped, in virtual time. |
+| `test_node_capacity.py` | The same 52,400,000 bytes. |
+| `test_corpus.py` | Only adds a batch, which passed. The others keep their entries. |

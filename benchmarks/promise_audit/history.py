@@ -113,7 +113,7 @@ def check_copies(log: list[Item], events: list[Item], notes: list[str]) -> Itera
                 verified_count += 1
             elif (
                 append_time is None
-                or is_upload_unlogged(history)
+                or (not commit["holders"][group] and is_upload_unlogged(history))
                 or any(
                     last_times.get(node_id, 0) < append_time + 1
                     for node_id in (

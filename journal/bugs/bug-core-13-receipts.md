@@ -9,4 +9,5 @@ Found by an independent tester (a language model).
 - **Fix.** A publisher stores a summary after 64 receipts, and at its start if that many lack one. Its key has a digest of the receipts' keys, so a late receipt invalidates it. A damaged one is ignored.
 - **Rejected.** To delete the summarized receipts: a concurrent reader, or a copy of the store, could miss both them and the summary. So the listing still grows, by one request for 1,000 keys on S3.
 - **Cost.** One listing, 65 reads and one write for 64 receipts. Above 16,384 paths the interval grows, so that summaries add at most 256 paths to a receipt.
+- **Limit.** No summary covers a damaged receipt, since a later read of it may succeed. Readers then read all receipts from the last summary on.
 - **Test.** `tests/file_storage/test_receipts.py`.
