@@ -20,6 +20,9 @@ Further testers each read one group of fixes, tried to break it, and fixed what 
 |---|---|---|
 | Tools, children and threads | Two regressions of the main thread's exit (RANK-701, RANK-702), and the set-group-ID bit (FILE-701) | RANK-703 to RANK-705, FILE-702 |
 | Limits and waits | Lines lost at a suspended launcher's exit (CORE-701), and a cancelled capture that crashed a file server (LIMIT-701) | CORE-702 |
+| Lost work and notices | A shared page counted once for each rank, so a notice began with a hold (CORE-903) | CORE-901, CORE-902 |
+| The deletion of chunks | Healthy spares were evicted for a deleted chunk (FILE-801), and a damaged one was not repaired (FILE-802). Faults, holes, backups, kept steps and jobs of format 3 held. | |
+| The publication and code caches | A stop with a fault did not say that `output/` was outdated (OPS-701). Lost bytecode and numba caches held. | OPS-702 |
 
 ## Seen, and not examined
 
