@@ -53,6 +53,7 @@ class AgentState:
         self._ballot = NO_BALLOT
         self._instances: dict[str, InstanceState] = {}
         self._owned_groups: list[int] = []
+        self._permanent_link_failures: dict[LinkFailure, None] = {}  # An ordered set.
         self._sample = events.Sampled((), Measurements())
         self._notice_seconds: float | None = None
         self._is_stop_requested = self._is_draining = self._has_user_drain = False
@@ -96,8 +97,11 @@ class AgentState:
                 # A spare that has lost the coordinator is probably the one that is cut off.
                 if failure and not self._is_in_contingency():
                     self.link_failures.append(failure)
-            case events.LinkFailed() if event.failure not in self.link_failures:
-                self.link_failures.append(event.failure)
+            case events.LinkFailed():
+                if event.failure not in self.link_failures:
+                    self.link_failures.append(event.failure)
+                if event.is_permanent:
+                    self._permanent_link_failures[event.failure] = None
             case events.Sampled():
                 self._sample = event
             case events.Noticed(notice_seconds=seconds):
@@ -125,6 +129,11 @@ class AgentState:
             self._is_stop_requested, self._stopped_run_index = False, directive.run_index
         if plan is not None:
             self.plan = plan
+            self._permanent_link_failures = {
+                failure: None
+                for failure in self._permanent_link_failures
+                if failure.generation == plan.header.generation
+            }
             self._owned_groups = [
                 group
                 for group, route in enumerate(plan.routes)
@@ -137,6 +146,11 @@ class AgentState:
             self._output.append(instructions.ApplyPlan(plan))
         self._reconcile(now)
         self.cache.release_unretained(directive.retained_ids)
+
+    def repeat_link_failures(self) -> None:
+        """Report the generation's permanent failures again, since a report may have been lost."""
+        failures = (*self.link_failures, *self._permanent_link_failures)
+        self.link_failures = list(dict.fromkeys(failures))
 
     def add_uploads(self, keys: tuple[BundleKey, ...]) -> None:
         """Upload the bundles as a part of the directive, until the next directive."""

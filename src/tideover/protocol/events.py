@@ -117,9 +117,13 @@ class EvidenceSaved(Event, frozen=True):
 
 
 class LinkFailed(Event, frozen=True):
-    """A rank's connection broke or could not be opened."""
+    """A rank's connection broke or could not be opened.
+
+    With `is_permanent`, nothing tries again or reports it again, and only a rollback repairs it.
+    """
 
     failure: LinkFailure
+    is_permanent: bool = False
 
 
 class InstanceEvent(Event, frozen=True):

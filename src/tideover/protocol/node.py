@@ -48,7 +48,7 @@ class Node:
         self._connection_count = 0
         self._connected_ballot = NO_BALLOT
         self._connected_at = -math.inf
-        self._is_welcomed = False
+        self._is_welcomed = self._has_directive = False
         self._next_plan: Plan | None = None
         self._reported_state: NodeState | None = None
         self._reported_at = -math.inf
@@ -242,6 +242,7 @@ class Node:
         if self._is_welcomed:
             self._connected_at = -math.inf
         self._connection_id, self._next_plan, self._is_welcomed = None, None, False
+        self._has_directive = False
 
     def _handle_leader_message(self, message: ControlMessage, now: float) -> None:
         if self._connected_ballot != self.election.ballot:
@@ -265,6 +266,9 @@ class Node:
                     (order.group for order in message.instances), default=0
                 )
                 self._next_plan = None
+                if not self._has_directive:  # A coordinator ignores them until it has a plan.
+                    self._has_directive = True
+                    self.agent.repeat_link_failures()
             case Delegation():
                 self.election.learn(message.leader, now)
                 self._start_coordinator(message.leader, message.tail, message, now)

@@ -367,7 +367,7 @@ class FileService:
                 if route is not None:
                     self._context.tasks.start(self._connect(self._link, route, event))
             case messages.LinkLost():
-                self._report_link_failure(self._plan.routes[event.group])
+                self._report_link_failure(self._plan.routes[event.group], is_permanent=True)
             case messages.LocksRefused():
                 self._locks_refused_at = time.monotonic()
             case messages.Waiting():
@@ -414,12 +414,12 @@ class FileService:
         for key in [key for key in self._connections if key[0] in groups]:
             self._connections.pop(key).close()
 
-    def _report_link_failure(self, route: Route | None) -> None:
+    def _report_link_failure(self, route: Route | None, *, is_permanent: bool = False) -> None:
         if route is not None and self._generation is not None:
             failure = LinkFailure(
                 route.node_id, self._generation, route.instance_id, self._instance_id
             )
-            self._context.submit(events.LinkFailed(failure))
+            self._context.submit(events.LinkFailed(failure, is_permanent))
 
     async def _acquire_buffer(self, link: ServerLink, label: PieceLabel, byte_count: int) -> Buffer:
         context, user = self._context, (self._instance_id, label.index)

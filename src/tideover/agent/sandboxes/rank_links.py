@@ -168,7 +168,7 @@ class RankLinks:
         """Report a broken connection, unless the rank has yet to learn that its route is stale."""
         route = self._get_route(message.peer_rank)
         if route is not None and message.route_change_count == self._route_change_count:
-            self.report_failure(route)
+            self.report_failure(route, is_permanent=True)
 
     def measure_traffic(self, inactive_ranks: Collection[int]) -> tuple[Traffic, ...] | None:
         """Return the byte counts per peer group, or None if they are not available now.
@@ -261,13 +261,13 @@ class RankLinks:
         descriptors = [connection.fileno()] if socket_id is None else []
         rank.send(messages.AddConnection(peer_rank, socket_id), descriptors)
 
-    def report_failure(self, route: Route) -> None:
+    def report_failure(self, route: Route, *, is_permanent: bool = False) -> None:
         """Tell the coordinator that a connection to `route` has failed."""
         if self.generation is not None:
             failure = LinkFailure(
                 route.node_id, self.generation, route.instance_id, self._instance_id
             )
-            self._context.submit(events.LinkFailed(failure))
+            self._context.submit(events.LinkFailed(failure, is_permanent))
 
     def _get_route(self, rank: int) -> Route | None:
         return self.plan.routes[rank // self._group_size]
