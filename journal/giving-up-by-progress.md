@@ -10,7 +10,7 @@ No rollback waits for that record. A resume after an outcome starts at 0.
 |---|---|---|
 | A crash, or a sandbox that does not answer | 3, or 6 with no commit | Two steps beyond the highest failed one, or two commits since the first of them |
 | A step timeout | The same count | The same, but commits count only while steps or calls rise, since a commit can hold the hang |
-| A loss before the end of any notice, a crash on a warned node, or an eviction for a failing link | 12 for each group | One commit beyond the highest at such a loss |
+| A loss before the end of any notice, a crash on a warned node, or an eviction for a failing link | 12 for each group | One commit beyond the highest at such a loss; below that, a resume from a higher commit than any since the revocation |
 | A kill that the node's cache explains; a loss at the end of a notice | None | |
 
 **Why for each group.** A fault of the program hits the same groups in every attempt, and reclaims spread over all. A loss of many nodes counts once for each of their groups.
@@ -30,4 +30,4 @@ node, and otherwise a successor counts nothing.
 
 ## Left open
 
-After a revocation, losses add up until the job has repeated the revoked commits. Otherwise a fault that kills all nodes would reset the count in each attempt.
+After a second revocation among the repeated commits, losses add up until the job has passed the highest commit from which it has resumed. Otherwise a fault that only sometimes kills all holders would reset the count.

@@ -10,6 +10,6 @@ The supervisor reports that a group has reached `--post`, to which neither appli
 
 **Test.** `tests/simulation/test_failure_counts.py`, `tests/end_to_end/test_post_status.py`.
 
-**Cost.** A hung `--post` command is neither ended nor notified, and a hung rank is found only once the others have stopped communicating.
+**Cost.** A hung `--post` command is not ended, and is notified only if it is idle (CORE-803), and a hung rank is found only once the others have stopped communicating.
 
 **What remains of KB-30.** A program that computes without any call looks like a hung one. A notification can still run twice or not at all: its node can die between the command and any record of it, in either order.

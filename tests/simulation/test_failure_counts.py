@@ -231,9 +231,22 @@ def test_recovery_of_a_program_without_steps_is_no_stall():
         assert describe_stall(clock.annotate_status(status, now), 600) is None
 
 
-def test_post_command_has_no_step_timeout_and_is_no_stall():
+def test_post_command_that_uses_no_cpu_time_is_a_stall():
+    """CORE-803."""
     job, clock = ScriptedJob(stage="collectives", step_timeout_seconds=1.0), ProgressClock()
     job.report_step("node-0", 11, busy_ranks=(0,), is_in_post=True)
+    for node_id in HOST_IDS[1:]:
+        job.report_step(node_id, 11)
+    for _ in range(10):
+        job.run_rounds(1)
+        status = clock.annotate_status(job.coordinator.get_status(job.now), job.now)
+    assert status.state == "running"
+    assert describe_stall(status, 2).endswith("the --post command uses no CPU time")
+
+
+def test_post_command_has_no_step_timeout_and_is_no_stall():
+    job, clock = ScriptedJob(stage="collectives", step_timeout_seconds=1.0), ProgressClock()
+    job.report_step("node-0", 11, busy_ranks=(0,), is_in_post=True, is_computing=True)
     for node_id in HOST_IDS[1:]:
         job.report_step(node_id, 11)
     for _ in range(10):
@@ -251,3 +264,13 @@ def test_kills_that_the_cache_explains_do_not_count():
             job.report_instance(node_id, phase="failed", failure=failure)
             job.run_round()
     assert job.coordinator.get_status(job.now).state == "recovering"
+
+
+def test_losses_between_commits_that_repeat_revoked_ones_do_not_fail_the_job():
+    """CORE-802. Each loss after that of all nodes follows new commits with lower cut numbers."""
+    settings = {"store_interval_seconds": 300.0, "max_loss_seconds": 900.0}
+    faults = [Fault(280, "kill", "all")]
+    faults += [Fault(300 + 15 * index, "kill", "owner") for index in range(MAX_LOSS_COUNT + 2)]
+    world = World(Scenario(group_count=1, step_count=800, faults=tuple(faults), settings=settings))
+    outcome = run_until_outcome(world)
+    assert outcome.state == "finished", outcome.message

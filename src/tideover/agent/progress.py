@@ -34,7 +34,8 @@ class ProgressClock:
             return None
         if status.step > self._highest_step:
             self._highest_step, self._advanced_at = status.step, now
-        if status.is_in_post and status.state in ("running", "finishing"):
+        is_post_working = status.is_in_post and not status.is_post_idle
+        if is_post_working and status.state in ("running", "finishing"):
             self._advanced_at = now  # That command has no steps.
         if self._call_count is not None and status.call_count > self._call_count:
             self._called_at = now
@@ -73,6 +74,8 @@ def describe_stall(status: JobStatus, min_seconds: float) -> str | None:
     reason = status.message or _REASONS[status.state]
     if is_repeating:
         reason = f"after a rollback it repeats the steps up to {status.highest_step}"
+    elif status.is_post_idle and not status.message:
+        reason = "the --post command uses no CPU time"
     elif status.state == "running" and not status.message and not status.has_declared_steps:
         reason = f"either the program computes without communication, or {reason}"
     return f"no new step for {format_duration(seconds)}: {reason}"

@@ -199,6 +199,7 @@ class FailedAttempts(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
         loss_counts: Each group's sudden losses of a node, with no commit after `loss_cut_number`.
         is_unwarned: With `loss_counts`, every group has a node, and neither those nor the
             coordinator depart. So a group that the next coordinator misses is such a loss.
+        restored_cut_number: The highest below `loss_cut_number` from which the ranks have resumed.
     """
 
     failure_count: int = 0
@@ -210,6 +211,7 @@ class FailedAttempts(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     loss_counts: dict[int, int] = msgspec.field(default_factory=dict)
     loss_cut_number: int = 0
     is_unwarned: bool = False
+    restored_cut_number: int | None = None
 
 
 class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -78,6 +78,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
         has_declared_steps: The steps are those of `job.run`, not collective calls.
         call_count: The communication calls that the ranks have started since their last load.
         is_in_post: The program has exited, and the `--post` command runs.
+        is_post_idle: With `is_in_post`, the command's node has not used CPU time lately.
         committed_step: 0 before the first commit; likewise `store_step`.
         seconds_at_risk: The computing time that a sudden loss would cost now.
         checkpoint_cost_seconds: The time that a recent checkpoint added to the steps.
@@ -100,6 +101,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     has_declared_steps: bool = False
     call_count: int = 0
     is_in_post: bool = False
+    is_post_idle: bool = False
     committed_step: int = 0
     store_step: int = 0
     step_seconds: float = 0.0

@@ -4,6 +4,7 @@ The counts are in the commit log, since the fault may also kill every coordinato
 journal/giving-up-by-progress.md.
 """
 
+import math
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -35,6 +36,7 @@ class Attempts:
     _map: RankMap
     _termination: Termination
     _progress_count: int | None = None  # In the last round, if the ranks ran.
+    _resumed_at: float = -math.inf  # That of the plan in the last round.
 
     @property
     def failure_count(self) -> int:
@@ -93,6 +95,9 @@ class Attempts:
     def reset_passed_counts(self) -> None:
         """Reset the counts if the job has advanced. Call this once in each round."""
         state = self._log.failed_attempts
+        if self._resumed_at != self._map.resumed_at:
+            self._resumed_at = self._map.resumed_at
+            state = self._note_restore(state)
         if state != FailedAttempts():
             self._log.set_failed_attempts(self._reset_loss_counts(self._reset_failures(state)))
 
@@ -115,7 +120,18 @@ class Attempts:
         """A lost node's last sample is old, so its step does not tell where the fault is."""
         if self._get_cut_number() <= state.loss_cut_number:
             return state
-        return replace(state, loss_counts={}, loss_cut_number=0, is_unwarned=False)
+        return replace(
+            state, loss_counts={}, loss_cut_number=0, is_unwarned=False, restored_cut_number=None
+        )
+
+    def _note_restore(self, state: FailedAttempts) -> FailedAttempts:
+        """While revoked commits are repeated, one that has outlasted a loss is progress."""
+        cut_number, highest = self._get_cut_number(), state.restored_cut_number
+        if cut_number >= state.loss_cut_number or (highest is not None and cut_number <= highest):
+            return state
+        if highest is not None:
+            state = replace(state, loss_counts={}, is_unwarned=False)
+        return replace(state, restored_cut_number=cut_number)
 
     def _reset_failures(self, state: FailedAttempts) -> FailedAttempts:
         """One step or one commit more proves nothing: either may precede the fault."""

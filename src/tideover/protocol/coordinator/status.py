@@ -56,14 +56,15 @@ class StatusView:
         step, step_seconds = self._map.get_job_step(), self._costs.highest.step_seconds
         has_declared_steps = newest is not None and newest.stage != "collectives"
         estimated_seconds = max(0, step - committed_step) * step_seconds
-        outcome = tail.outcome or self._termination.outcome
+        outcome, is_in_post = tail.outcome or self._termination.outcome, self._map.is_in_post()
         return StoredStatus(
             state=state,
             step=step,
             step_count=committed_step if newest and newest.is_final else step_count,
             has_declared_steps=has_declared_steps or self._map.get_stage() >= Stage.STEPS,
             call_count=sum(item.call_count for item in self._map.list_samples() if item),
-            is_in_post=self._map.is_in_post(),
+            is_in_post=is_in_post,
+            is_post_idle=is_in_post and not self._is_first_group_working(),
             committed_step=committed_step,
             store_step=stored.step if stored else 0,
             step_seconds=step_seconds,
@@ -150,6 +151,10 @@ class StatusView:
         newest = self._log.tail.newest_commit
         is_returning = newest is not None and newest.stage == "return"
         return "job.run returns when the store has its last step" if is_returning else ""
+
+    def _is_first_group_working(self) -> bool:
+        sample = self._map.list_samples()[0]
+        return sample is not None and (sample.is_computing or sample.is_waiting_for_store)
 
     def _describe_stall(self) -> str:
         """Return why ranks are stopped at a switch or a hold, or "" if none is."""
