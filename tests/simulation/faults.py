@@ -29,6 +29,7 @@ class FaultInjector:
         self._coordinator_id = None
         self.quiet_time = 0.0
         self.saves = []
+        self.save_tails = []  # The store's last record at each of `saves`.
         self.are_spares_drained = False
         self._drained_hosts = []
         self._joined_ids = set()
@@ -354,6 +355,7 @@ class FaultInjector:
                 f"a request at the steps {steps} is answered with step {step}",
             )
             self.saves.append((world.now, step))
+            self.save_tails.append(tail)
 
         repeat(None)
 

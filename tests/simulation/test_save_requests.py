@@ -15,10 +15,8 @@ SETTINGS = {
 
 def find_confirmed_commit(world):
     """Return the newest store commit at the time of the only request's answer."""
-    [(time, step)] = world._injector.saves
-    records = select_entries(world, history.RecordAppended)
-    index = max(record.index for record in records if record.time <= time)
-    commit = world.store.records[index].newest_store_commit
+    [(_, step)], [tail] = world._injector.saves, world._injector.save_tails
+    commit = tail.newest_store_commit
     assert commit.step == step
     return commit
 
