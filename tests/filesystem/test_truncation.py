@@ -4,6 +4,8 @@ import textwrap
 
 import pytest
 
+from tests.filesystem.harness import wait_until
+
 PROLOGUE = """
 from tideover.support.libc import read_cached_size
 def get_kernel_size(descriptor):
@@ -34,6 +36,24 @@ def test_truncation_ends_while_the_reader_holds_back_its_requests(job):
     job[0].run(PROLOGUE + "files['f'] = os.open('input', os.O_RDONLY)")
     job.groups[0].run_command("pause_requests")
     job[1].run("os.truncate('input', 100)")
+    assert job[0].run("get_kernel_size(files['f'])") == 100
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="FILE-911: a kernel ignores the size during its own fallocate",
+)
+def test_reader_has_the_lower_size_after_its_own_allocation(job):
+    job[0].run(PROLOGUE + "files['f'] = os.open('input', os.O_RDONLY)")
+    job[0].run("writer = os.open('input', os.O_WRONLY); os.posix_fallocate(writer, 0, 50)")
+    pid, observer = job[0].run("os.getpid()"), job.groups[0].add_rank()
+    job.groups[0].run_command("pause_requests")
+    job[0].start("os.posix_fallocate(writer, 0, 50)")
+    wait_until(lambda: observer.run("operations.is_waiting(pid, 'FALLOCATE')", pid=pid))
+    job[1].run("os.truncate('input', 100)")
+    job.groups[0].run_command("resume_requests")
+    job[0].get_result()
     assert job[0].run("get_kernel_size(files['f'])") == 100
 
 

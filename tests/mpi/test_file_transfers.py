@@ -67,7 +67,7 @@ def test_random_views_in_the_handlers_of_a_released_image(tmp_path, monkeypatch)
         return tables
 
     monkeypatch.setattr(control_plane, "create_tables", create_released_tables)
-    command = [sys.executable, RANDOM_VIEWS, 7, 25]
+    command = [sys.executable, RANDOM_VIEWS, 7, 25, "released"]
     outputs = run_ranks(command, 3, 2, cut_seconds=0.05, backs_off=True, working_directory=tmp_path)
     assert len(set(outputs)) == 1
 

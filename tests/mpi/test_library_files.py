@@ -47,6 +47,17 @@ def test_random_reads_beyond_the_end(library, rank_count, names, tmp_path, monke
     compare_with_library(library, command, rank_count, tmp_path)
 
 
+@pytest.mark.parametrize("rank_count", [1, 2, 3])
+@use_libraries(OPEN_MPI_5)
+def test_random_blocking_reads_beyond_the_end(library, rank_count, tmp_path, monkeypatch):
+    """RANK-901. Open MPI never completes a nonblocking read beyond the end."""
+    monkeypatch.setenv("MALLOC_PERTURB_", "255")
+    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.tcache_count=0")
+    names = "Read", "Read_at", "Read_all", "Read_at_all", "Read_ordered"
+    command = [sys.executable, PROGRAMS / "random_file_calls.py", 1, 200, *names]
+    compare_with_library(library, command, rank_count, tmp_path)
+
+
 @use_libraries(MPICH_5, OPEN_MPI_5)
 def test_part_of_an_etype(library, tmp_path):
     """RANK-605. MPICH begins no further split call after one has failed."""

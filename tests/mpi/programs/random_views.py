@@ -1,6 +1,7 @@
 """Makes random transfers through random views, and compares them with a model of the file.
 
-Arguments: SEED, and ROUND_COUNT or a word, which runs until the release of the gates.
+Arguments: SEED, and ROUND_COUNT or a word, which runs until the release of the gates. With a third
+one, a short read has the result of an earlier release's image.
 Every rank draws all ranks' transfers, and prints the model's digest.
 """
 
@@ -58,7 +59,7 @@ def draw_components():
 
 
 def transfer_data(file, direction, position, data):
-    """Return the status's count, after a random routine with a random buffer."""
+    """Call a random routine with a random buffer. Return the count, the name and `has_gaps`."""
     status, form, has_gaps = MPI.Status(), generator.integers(8), generator.integers(3) == 0
     memory = np.repeat(data, 2) if has_gaps else data
     datatype = MPI.BYTE.Create_resized(0, 2).Commit() if has_gaps else MPI.BYTE
@@ -69,7 +70,7 @@ def transfer_data(file, direction, position, data):
     else:
         file.Seek(position)
     if form & 4 and generator.integers(2):
-        getattr(file, f"I{name}")(*arguments).Wait(status)
+        getattr(file, name := f"I{name}")(*arguments).Wait(status)
     else:
         getattr(file, name.capitalize())(*arguments, status)
     count = status.Get_count(MPI.BYTE)
@@ -78,7 +79,28 @@ def transfer_data(file, direction, position, data):
         assert np.array_equal(memory[1::2], data)
         data[:] = memory[::2]
         datatype.Free()
-    return count
+    return count, name, has_gaps
+
+
+def predict_short_read(name, has_gaps, tile, extent, position, size):
+    """Return whether MPICH reports the full count, and whether it copies bytes beyond the end.
+
+    The read has `size` bytes from `position`. `tile` has the offsets of one filetype's bytes.
+    """
+    start, last = (
+        tile[index % len(tile)] + index // len(tile) * extent
+        for index in (position, position + size - 1)
+    )
+    spans = world.allgather((start, last if size else start - 1))
+    pairs = itertools.pairwise(spans)
+    is_interleaved = any(end > first and first <= final for (_, end), (first, final) in pairs)
+    if len(sys.argv) > 3 or (is_interleaved and name in ("read_all", "read_at_all")):
+        return False, False
+    if has_gaps:
+        return True, True
+    if tile[0] == 0 and tile[-1] + 1 == len(tile) == extent:
+        return name in ("Iread_all", "Iread_at_all"), False
+    return True, position % len(tile) + size > len(tile) or last - start >= size
 
 
 def run_round(file, is_write):
@@ -89,6 +111,7 @@ def run_round(file, is_write):
         file.Set_size(file_size := displacement + int(generator.choice(all_offsets[0])))
         model[file_size:] = 0
     file.Set_view(displacement, MPI.BYTE, filetype.Commit())
+    tile, extent = all_offsets[world.rank][: filetype.size], filetype.extent
     filetype.Free()
     values = generator.integers(1, 256, 1009, np.uint8)
     for rank, offsets in enumerate(all_offsets):
@@ -102,12 +125,12 @@ def run_round(file, is_write):
         if rank == world.rank:
             position, own_offsets = first, offsets
     data = model[own_offsets] if is_write else np.full(len(own_offsets), 7, np.uint8)
-    count = transfer_data(file, "write" if is_write else "read", position, data)
+    count, name, has_gaps = transfer_data(file, "write" if is_write else "read", position, data)
     stored_count = np.count_nonzero(own_offsets < file_size)
     assert np.array_equal(data[:stored_count], model[own_offsets[:stored_count]])
-    # `random_file_calls.py` checks which short reads have a full count, and which have zeros.
-    rest = count, set(np.unique(data[stored_count:]).tolist()) or {7}
-    assert rest in [(stored_count, {7}), (len(data), {7}), (len(data), {0})]
+    is_full, has_zeros = predict_short_read(name, has_gaps, tile, extent, position, len(data))
+    assert count == (len(data) if is_full else stored_count)
+    assert (data[stored_count:] == (0 if has_zeros else 7)).all()
     world.Barrier()
     assert file.Get_size() == file_size
     assert file.Get_view()[0] == displacement

@@ -1,9 +1,9 @@
 """Starts and ends the calls of MPI-IO that need no handler.
 
 A call that is invalid or has failed starts again in its handler, which reports the error. So does
-a short read whose count or pointer needs MPICH's rules. The handlers of all transfers invoke the
-routines with an offset, and pass three words for a status: the result, the bytes to skip after the
-offset, and whether a short read fills the rest of the buffer with zeros.
+a short read whose count or pointer needs a library's rules. The handlers of all transfers invoke
+the routines with an offset, and pass three words for a status: the result, the bytes to skip after
+the offset, and whether a short read fills the rest of the buffer with zeros.
 """
 
 from errno import EFAULT, EINVAL
@@ -214,7 +214,7 @@ def _advance_pointer(file: File, byte_count: int) -> None:
 def _has_plain_result(plane: Plane, call: Call, route: Route, file: File) -> bool:
     """Return whether a short read needs no handler. All ranks of a collective one agree."""
     if call.binding & constants.OPEN_MPI_BINDING:
-        return True
+        return route.file_action & IS_COLLECTIVE == 0
     datatype = find_datatype(plane, _get_items(call, route)[_DATATYPE])
     if Transfer(call.scratch).is_collective or not route.file_action & HAS_OFFSET or not datatype:
         return False

@@ -80,11 +80,21 @@ def _is_sieved(file: File, position: int, byte_count: int, datatype: Datatype) -
     return not _is_contiguous(view.filetype) and not is_within_one_run(view, position, byte_count)
 
 
-def _has_full_count(context: Context, file: File, datatype: Datatype, is_interleaved: bool) -> bool:
-    """Return whether the status of a short read has the requested count, as up to MPICH 5.0.2."""
-    if context.is_open_mpi or not context.tables.has_file_engine or is_interleaved:
+def _is_aggregated_by_open_mpi(context: Context, file: File) -> bool:
+    """Return whether a read copies from the aggregators' buffers, even beyond the file's end."""
+    if len(context.tables.communicators[file.communicator].members) <= 2:
         return False
-    name = context.call.name
+    names = "File_read_all", "File_read_at_all", "File_read_ordered"
+    return context.call.name.removesuffix("_c") in names
+
+
+def _has_full_count(context: Context, file: File, datatype: Datatype, is_interleaved: bool) -> bool:
+    """Return whether a short read reports the requested count, as in Open MPI 5 or MPICH 5.0.2."""
+    if not context.tables.has_file_engine or is_interleaved:
+        return False
+    name = context.call.name.removesuffix("_c")
+    if context.is_open_mpi:
+        return name == "File_read_all" or _is_aggregated_by_open_mpi(context, file)
     if "_iread" in name and ("_all" in name or file.is_atomic):
         return True
     return not all(map(_is_contiguous, (file.view.filetype, datatype.type_map)))
@@ -164,7 +174,9 @@ def transfer_data(context: Context, file: File, *inputs: Any) -> Steps[int | Fat
     get_items = functools.partial(_describe_items, address, count, datatype)
     is_blocking_collective = bool(is_collective and not is_nonblocking)
     is_interleaved = fills_zeros = False
-    if direction == "read" and has_engine and not context.is_open_mpi:
+    if direction == "read" and has_engine and context.is_open_mpi:
+        fills_zeros = _is_aggregated_by_open_mpi(context, file)
+    elif direction == "read" and has_engine:
         if is_blocking_collective:
             is_interleaved = yield from _compare_reads(context, file, position, byte_count)
         if byte_count and not is_interleaved:
