@@ -23,6 +23,8 @@ Further testers each read one group of fixes, tried to break it, and fixed what 
 | Lost work and notices | A shared page counted once for each rank, so a notice began with a hold (CORE-903) | CORE-901, CORE-902 |
 | The deletion of chunks | Healthy spares were evicted for a deleted chunk (FILE-801), and a damaged one was not repaired (FILE-802). Faults, holes, backups, kept steps and jobs of format 3 held. | |
 | The publication and code caches | A stop with a fault did not say that `output/` was outdated (OPS-701). Lost bytecode and numba caches held. | OPS-702 |
+| The counts of faults, and many nodes | A hang after a lost report of a broken link (CORE-801), and two regressions: losses after a revocation added up (CORE-802), and a hung `--post` was never notified (CORE-803) | |
+| MPI-IO and truncations | Open MPI's counts of short collective reads (RANK-901). Truncations beside each other, appends and takeovers held. | FILE-911 |
 
 ## Seen, and not examined
 
