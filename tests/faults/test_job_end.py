@@ -2,6 +2,8 @@
 
 import signal
 
+import pytest
+
 from tests.harness.commands import poll_until, require_precondition, send_signal
 from tests.harness.model import UNBOUNDED_STEP_COUNT
 from tests.harness.operations import (
@@ -13,6 +15,7 @@ from tests.harness.operations import (
 from tests.harness.proxy import TcpProxy, start_agent_behind_proxy, start_agent_with_store_proxy
 
 
+@pytest.mark.timeout(600)  # The default would end it before its own limit of 360 s.
 @with_control
 def test_finished_job_has_final_state_after_loss_of_both_holders(job, has_fault):
     """Both holders of a piece are lost during the final flush. The control loses one."""
