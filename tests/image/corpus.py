@@ -1,6 +1,7 @@
 """The programs that must give the output of an uninterrupted run."""
 
 import dataclasses
+import difflib
 import subprocess
 import sys
 from pathlib import Path
@@ -97,9 +98,16 @@ def run_uninterrupted(plan):
     return result
 
 
+def describe_differences(result, expected):
+    """pytest explains no assertion of this module."""
+    texts = (b"".join(item.outputs).decode().splitlines() for item in (expected, result))
+    lines = difflib.unified_diff(*texts, "uninterrupted", "restored", lineterm="")
+    return "\n".join([f"exit codes {result.exit_codes}, retries {result.retry_reasons}", *lines])
+
+
 def check_result(result, expected):
     assert result.error is None
     assert [text.decode() for text in result.outputs] == [
         text.decode() for text in expected.outputs
-    ]
+    ], describe_differences(result, expected)
     assert result.exit_codes == expected.exit_codes
